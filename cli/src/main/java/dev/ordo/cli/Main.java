@@ -1,0 +1,31 @@
+package dev.ordo.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code ordo} command. */
+@Command(
+        name = "ordo",
+        description = "A fully replicated, serializable SQL database for wide-area networks.",
+        version = "Ordo 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Returns the parser of all commands. A command's exception is printed as one line, with exit code 1. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
+                    commandLine.getErr().println("ordo: " + exception.getMessage());
+                    return 1;
+                });
+    }
+}

@@ -1,0 +1,40 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>dev.ordo</groupId>
+    <artifactId>ordo</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>ordo-engine</artifactId>
+  <description>The replicated state machine and client sessions</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.ordo</groupId>
+      <artifactId>ordo-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ordo</groupId>
+      <artifactId>ordo-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.ordo</groupId>
+      <artifactId>ordo-broadcast</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+  </dependencies>
+</project>
