@@ -4,7 +4,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** The {@code ordo} command. */
+/** The {@code ordo} command and its subcommands. */
 @Command(
         name = "ordo",
         description = "A fully replicated, serializable SQL database for wide-area networks.",
