@@ -1,0 +1,65 @@
+package dev.ordo.sql;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction on the ordered keyspace: a snapshot plus its own writes. Keys compare as unsigned bytes. Ranges include
+ * their start and exclude their end. Arrays are never modified after they cross this interface. One thread at a time
+ * calls it.
+ *
+ * <p>A statement that throws may have made some of its writes: the caller rolls them back. Exceptions of the
+ * implementation that are not {@code SqlException} pass through the SQL layer unchanged.
+ */
+public interface KeyValueTransaction {
+    /** The answer to {@link #tryClaim}. */
+    enum ClaimResult {
+        /** The transaction now holds the claim. */
+        CLAIMED,
+        /** Another transaction has claimed or written the row: skip it. */
+        CONTENDED,
+        /** The row is free but belongs to another site's share: ask again if there are too few other candidates. */
+        DEFERRED
+    }
+
+    /** Returns the value of key, or null. Adds key to the read set, whether present or absent. */
+    byte @Nullable [] get(byte[] key);
+
+    /** Returns whether key is present. Only a change of its presence conflicts with this read. */
+    boolean exists(byte[] key);
+
+    /**
+     * Opens a cursor on [start, end), descending if reverse. The read set gains the consumed part of the range: up to
+     * the last entry returned, or all of it once {@link KeyValueCursor#next} has returned false.
+     */
+    KeyValueCursor scan(byte[] start, byte[] end, boolean reverse);
+
+    /** Writes value, which may be empty, under key. */
+    void put(byte[] key, byte[] value);
+
+    /** Removes key if it is present. */
+    void delete(byte[] key);
+
+    /** Removes all keys in [start, end). */
+    void deleteRange(byte[] start, byte[] end);
+
+    /** As {@link #get}, without a read set entry. Used only to find candidates for SKIP LOCKED. */
+    byte @Nullable [] getUnrecorded(byte[] key);
+
+    /** As {@link #scan}, without a read set entry. Used only to find candidates for SKIP LOCKED. */
+    KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse);
+
+    /**
+     * Tries to claim a row for SKIP LOCKED. The executor offers qualifying rows in result order, and reads each claimed
+     * row with {@link #get}.
+     *
+     * @param rowKey the key of the row in its table
+     * @param allowDeferral whether the answer may be {@link ClaimResult#DEFERRED}
+     */
+    ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral);
+
+    /** Returns a marker of the current write set, for PL/pgSQL exception blocks. It needs no release. */
+    int createSavepoint();
+
+    /** Undoes the writes made since savepoint was created. The read set is unchanged. */
+    void rollbackToSavepoint(int savepoint);
+}
