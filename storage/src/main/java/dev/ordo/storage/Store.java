@@ -1,0 +1,32 @@
+package dev.ordo.storage;
+
+/** The replicated state of one site. All methods are thread-safe. */
+public interface Store extends AutoCloseable {
+    /** Returns the latest published snapshot, without a lock or an allocation. The caller closes it. */
+    Snapshot acquireSnapshot();
+
+    /** Returns the seqno of the latest published snapshot: after opening, the seqno to resume after; 0 if new. */
+    long getPublishedSeqno();
+
+    /** Returns the one writer. */
+    StoreWriter getWriter();
+
+    /** Loads {@code key}, or its absence, into memory so that the writer's next get is fast. May read the disk. */
+    void prefetch(byte[] key);
+
+    /**
+     * Reports that the local log is durable through {@code seqno}, inclusive. Later entries are visible to readers
+     * but never reach the disk, so that the stored state is never ahead of the log. Lower values are ignored.
+     */
+    void advanceDurableLogSeqno(long seqno);
+
+    /** Returns the seqno, inclusive, through which the state survives a crash. The log is needed only after it. */
+    long getFlushedSeqno();
+
+    /** Returns 0 when the disk keeps up, rising to 1 where admission control must refuse all new updates. */
+    double getWritePressure();
+
+    /** Stops the store. The writer must be idle; snapshots that are still held stay readable until closed. */
+    @Override
+    void close();
+}

@@ -1,0 +1,13 @@
+package dev.ordo.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Read access to one state of the store. */
+public interface StoreReader {
+    /** Returns the row at {@code key}, or null if there is none. */
+    @Nullable
+    VersionedValue get(byte[] key, ReadMode mode);
+
+    /** Opens a cursor over {@code [from, to)}, in descending key order if {@code reverse}. */
+    Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode);
+}
