@@ -1,0 +1,177 @@
+package dev.ordo.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the catalog, or a maintenance command. */
+public sealed interface DdlStatement extends Statement {
+    /** CREATE SCHEMA. */
+    record CreateSchema(String name, @Nullable String owner, boolean ifNotExists) implements DdlStatement {}
+
+    /** CREATE TABLE. Key, check and reference constraints written on a column are in {@code constraints}. */
+    record CreateTable(
+            QualifiedName name, boolean ifNotExists, List<ColumnDefinition> columns, List<TableConstraint> constraints)
+            implements DdlStatement {}
+
+    /** CREATE TABLE AS. */
+    record CreateTableAs(
+            QualifiedName name, boolean ifNotExists, List<String> columnNames, Query query, boolean withData)
+            implements DdlStatement {}
+
+    /** CREATE INDEX. */
+    record CreateIndex(
+            @Nullable String name,
+            QualifiedName table,
+            boolean isUnique,
+            boolean ifNotExists,
+            List<IndexElement> elements,
+            @Nullable SourceExpression predicate)
+            implements DdlStatement {}
+
+    /** One key of an index: a column reference or an expression. */
+    record IndexElement(SourceExpression expression, boolean descending, boolean nullsFirst) {}
+
+    /** CREATE VIEW. */
+    record CreateView(QualifiedName name, boolean orReplace, List<String> columnNames, String queryText)
+            implements DdlStatement {}
+
+    /** CREATE SEQUENCE. */
+    record CreateSequence(QualifiedName name, boolean ifNotExists, List<SequenceOption> options)
+            implements DdlStatement {}
+
+    /** ALTER SEQUENCE with options. */
+    record AlterSequence(QualifiedName name, boolean ifExists, List<SequenceOption> options) implements DdlStatement {}
+
+    /** CREATE TYPE AS ENUM. */
+    record CreateEnum(QualifiedName name, List<String> labels) implements DdlStatement {}
+
+    /** {@code ALTER TYPE ADD VALUE label [BEFORE | AFTER neighbor]}. */
+    record AddEnumLabel(
+            QualifiedName name,
+            String label,
+            boolean ifNotExists,
+            @Nullable String neighbor,
+            boolean isBefore) implements DdlStatement {}
+
+    /** ALTER TYPE RENAME VALUE. */
+    record RenameEnumLabel(QualifiedName name, String label, String newLabel) implements DdlStatement {}
+
+    /**
+     * CREATE FUNCTION or CREATE PROCEDURE. The columns of RETURNS TABLE are parameters.
+     *
+     * @param returnType null if the output parameters determine it
+     * @param volatility {@code immutable}, {@code stable} or {@code volatile}
+     * @param searchPath the value of {@code SET search_path}, if the function has one
+     */
+    record CreateFunction(
+            QualifiedName name,
+            boolean orReplace,
+            boolean isProcedure,
+            List<FunctionParameter> parameters,
+            @Nullable TypeName returnType,
+            boolean returnsSet,
+            String language,
+            String body,
+            String volatility,
+            boolean isStrict,
+            boolean isSecurityDefiner,
+            @Nullable List<String> searchPath)
+            implements DdlStatement {}
+
+    /** One parameter of CREATE FUNCTION. */
+    record FunctionParameter(
+            @Nullable String name,
+            ParameterMode mode,
+            TypeName type,
+            @Nullable SourceExpression defaultValue) {}
+
+    /** The direction of a function parameter. TABLE is a column of RETURNS TABLE. */
+    enum ParameterMode {
+        IN,
+        OUT,
+        INOUT,
+        TABLE;
+
+        public boolean isInput() {
+            return this == IN || this == INOUT;
+        }
+
+        public boolean isOutput() {
+            return this != IN;
+        }
+    }
+
+    /** CREATE EXTENSION. */
+    record CreateExtension(String name) implements DdlStatement {}
+
+    /** ALTER TABLE. */
+    record AlterTable(QualifiedName name, boolean ifExists, List<AlterTableAction> actions) implements DdlStatement {}
+
+    /** {@code ALTER kind name RENAME TO newName}. */
+    record Rename(ObjectName object, boolean ifExists, String newName) implements DdlStatement {}
+
+    /** {@code ALTER kind name OWNER TO owner}. */
+    record ChangeOwner(ObjectName object, boolean ifExists, String owner) implements DdlStatement {}
+
+    /** {@code ALTER kind name SET SCHEMA schema}. */
+    record ChangeSchema(ObjectName object, boolean ifExists, String schema) implements DdlStatement {}
+
+    /** DROP of objects of one kind. */
+    record Drop(List<ObjectName> objects, boolean ifExists, boolean cascade) implements DdlStatement {}
+
+    /** TRUNCATE. */
+    record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade) implements DdlStatement {}
+
+    /** COMMENT ON; a null {@code comment} removes it. */
+    record Comment(ObjectName object, @Nullable String comment) implements DdlStatement {}
+
+    /** CREATE ROLE or CREATE USER. */
+    record CreateRole(String name, RoleOptions options) implements DdlStatement {}
+
+    /** ALTER ROLE with options. */
+    record AlterRole(String name, RoleOptions options) implements DdlStatement {}
+
+    /**
+     * The attributes of a role; null where the statement gives none.
+     *
+     * @param password plaintext or a SCRAM verifier; empty for PASSWORD NULL
+     */
+    record RoleOptions(
+            @Nullable Boolean isSuperuser,
+            @Nullable Boolean canLogin,
+            @Nullable String password,
+            List<String> inRoles) {
+        @Override
+        public String toString() {
+            return "RoleOptions[isSuperuser=%s, canLogin=%s, inRoles=%s]".formatted(isSuperuser, canLogin, inRoles);
+        }
+    }
+
+    /**
+     * GRANT or REVOKE of privileges.
+     *
+     * @param privileges lower-case names; empty for ALL
+     * @param objects schemas, unless {@code scope} is OBJECTS
+     * @param grantees role names, or {@code public}
+     */
+    record ChangePrivileges(
+            boolean isGrant,
+            List<String> privileges,
+            ObjectName.Kind kind,
+            PrivilegeScope scope,
+            List<ObjectName> objects,
+            List<String> grantees)
+            implements DdlStatement {}
+
+    /** What the objects of GRANT or REVOKE stand for. */
+    enum PrivilegeScope {
+        OBJECTS,
+        ALL_IN_SCHEMA
+    }
+
+    /** GRANT or REVOKE of role membership. */
+    record ChangeMembership(boolean isGrant, List<String> roles, List<String> members) implements DdlStatement {}
+
+    /** VACUUM, ANALYZE, REINDEX or LOCK TABLE, which only check that the tables exist. */
+    record Maintenance(String commandTag, List<QualifiedName> tables) implements DdlStatement {}
+}

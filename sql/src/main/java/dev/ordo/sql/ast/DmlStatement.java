@@ -1,0 +1,76 @@
+package dev.ordo.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query or a statement that changes rows. An empty {@code returning} list means no RETURNING. */
+public sealed interface DmlStatement extends Statement
+        permits Query, DmlStatement.Insert, DmlStatement.Update, DmlStatement.Delete {
+
+    /** Returns the statement's WITH clause. */
+    @Nullable
+    WithClause with();
+
+    /**
+     * INSERT.
+     *
+     * @param columns empty if the statement lists none
+     * @param source null for DEFAULT VALUES
+     */
+    record Insert(
+            @Nullable WithClause with,
+            QualifiedName table,
+            @Nullable String alias,
+            List<String> columns,
+            Overriding overriding,
+            @Nullable Query source,
+            @Nullable OnConflict onConflict,
+            List<SelectItem> returning)
+            implements DmlStatement {}
+
+    /** UPDATE. */
+    record Update(
+            @Nullable WithClause with,
+            QualifiedName table,
+            @Nullable String alias,
+            List<Assignment> assignments,
+            List<FromItem> from,
+            @Nullable Expression where,
+            List<SelectItem> returning)
+            implements DmlStatement {}
+
+    /** DELETE. */
+    record Delete(
+            @Nullable WithClause with,
+            QualifiedName table,
+            @Nullable String alias,
+            List<FromItem> using,
+            @Nullable Expression where,
+            List<SelectItem> returning)
+            implements DmlStatement {}
+
+    /** The OVERRIDING clause of INSERT. */
+    enum Overriding {
+        NONE,
+        SYSTEM_VALUE,
+        USER_VALUE
+    }
+
+    /**
+     * {@code column = value}. The parser splits {@code (a, b) = (x, y)} into single assignments, so
+     * several {@code columns} occur only with an {@link Expression.ScalarSubquery}.
+     */
+    record Assignment(List<String> columns, Expression value) {}
+
+    /**
+     * {@code ON CONFLICT [(targets) [WHERE targetPredicate] | ON CONSTRAINT constraintName] action}.
+     *
+     * @param assignments empty for DO NOTHING
+     */
+    record OnConflict(
+            List<Expression> targets,
+            @Nullable Expression targetPredicate,
+            @Nullable String constraintName,
+            List<Assignment> assignments,
+            @Nullable Expression where) {}
+}

@@ -1,0 +1,38 @@
+package dev.ordo.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A catalog object as DROP, ALTER, COMMENT and GRANT name it.
+ *
+ * @param name the object, or the table of a column or constraint
+ * @param memberName the column or constraint
+ * @param argumentTypes a function's input types, if the statement lists them
+ */
+public record ObjectName(
+        Kind kind,
+        QualifiedName name,
+        @Nullable String memberName,
+        @Nullable List<TypeName> argumentTypes) {
+    public ObjectName(Kind kind, QualifiedName name) {
+        this(kind, name, null, null);
+    }
+
+    /** The kinds of object, each named as its SQL keyword. */
+    public enum Kind {
+        TABLE,
+        INDEX,
+        VIEW,
+        SEQUENCE,
+        SCHEMA,
+        TYPE,
+        FUNCTION,
+        PROCEDURE,
+        ROLE,
+        COLUMN,
+        CONSTRAINT,
+        DATABASE,
+        EXTENSION
+    }
+}
