@@ -1,0 +1,100 @@
+package dev.ordo.server.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Writes the files of a new cluster: its id, certificates, and each site's configuration and founding data. */
+public final class ClusterInitializer {
+    /** A site, and the directory that receives its {@code ordo.conf}, {@code tls} and {@code data}. */
+    public record Site(SiteAddress address, Path directory) {
+        public Path getConfigurationFile() {
+            return directory.resolve(SiteConfiguration.FILE_NAME);
+        }
+    }
+
+    private ClusterInitializer() {}
+
+    /**
+     * Creates a cluster, and returns the configuration of each of {@code sites}. Writes nothing if an argument is wrong.
+     *
+     * @param authorityDirectory receives the certificate authority, which only adding a site needs later
+     * @param password the password of the first user, {@code ordo}
+     * @param settings keys of {@link Setting} and their values, for all sites
+     * @throws ConfigurationException if an argument is wrong, or a directory already holds a site
+     */
+    public static List<SiteConfiguration> initializeCluster(
+            List<Site> sites, Path authorityDirectory, String password, Map<String, String> settings)
+            throws IOException {
+        if (sites.isEmpty() || password.isEmpty()) {
+            throw new ConfigurationException("a cluster needs at least one site and a non-empty password");
+        }
+        UUID clusterId = UUID.randomUUID();
+        List<SiteAddress> addresses = sites.stream().map(Site::address).toList();
+        List<String> contents = new ArrayList<>();
+        for (Site site : sites) {
+            contents.add(formatConfiguration(clusterId, site, addresses, settings));
+        }
+        CertificateAuthority authority = CertificateAuthority.generate(clusterId);
+        PrivateFiles.createDirectories(authorityDirectory);
+        authority.save(authorityDirectory);
+        String monitorPassword = PrivateFiles.generatePassword();
+        List<SiteConfiguration> configurations = new ArrayList<>();
+        for (int index = 0; index < sites.size(); index++) {
+            SiteConfiguration configuration =
+                    writeSite(sites.get(index), contents.get(index), authority, monitorPassword);
+            configurations.add(configuration);
+        }
+        return configurations;
+    }
+
+    /**
+     * Writes the files of a site that joins the cluster of {@code member}, or replaces a site's machine. Its data
+     * directory is empty, so it copies the rows from the other sites.
+     */
+    public static SiteConfiguration initializeJoiningSite(
+            Site site, SiteConfiguration member, Path authorityDirectory, Map<String, String> settings)
+            throws IOException {
+        List<SiteAddress> addresses = new ArrayList<>(member.getSites());
+        addresses.removeIf(address -> address.id() == site.address().id());
+        addresses.add(site.address());
+        return writeSite(
+                site,
+                formatConfiguration(member.getClusterId(), site, addresses, settings),
+                CertificateAuthority.load(authorityDirectory),
+                Files.readString(member.getSecurityFiles().getMonitorPassword()).strip());
+    }
+
+    private static String formatConfiguration(
+            UUID clusterId, Site site, List<SiteAddress> addresses, Map<String, String> settings) {
+        Path file = site.getConfigurationFile();
+        String content = SiteConfiguration.format(clusterId, site.address().id(), addresses, settings);
+        SiteConfiguration configuration = SiteConfiguration.parse(file, content);
+        for (Path path : List.of(
+                file,
+                configuration.getDataDirectory(),
+                configuration.getSecurityFiles().directory())) {
+            if (Files.exists(path)) {
+                throw new ConfigurationException("%s already exists: choose an empty directory".formatted(path));
+            }
+        }
+        return content;
+    }
+
+    private static SiteConfiguration writeSite(
+            Site site, String content, CertificateAuthority authority, String monitorPassword) throws IOException {
+        PrivateFiles.createDirectories(site.directory());
+        PrivateFiles.createFile(site.getConfigurationFile(), content);
+        SiteConfiguration configuration = SiteConfiguration.load(site.getConfigurationFile());
+        SecurityFiles files = configuration.getSecurityFiles();
+        PrivateFiles.createDirectories(files.directory());
+        authority.issueCertificate(configuration.getClusterId(), site.address(), files);
+        PrivateFiles.createFile(files.getMonitorPassword(), monitorPassword + "\n");
+        PrivateFiles.createDirectories(configuration.getDataDirectory());
+        return configuration;
+    }
+}

@@ -1,0 +1,42 @@
+package dev.ordo.server.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+
+/** The certificates (PEM) and secrets of one site, in {@code directory}. */
+public record SecurityFiles(Path directory) {
+    public Path getAuthorityCertificate() {
+        return directory.resolve("ca.crt");
+    }
+
+    /** The certificate that the site shows to other sites and to clients. */
+    public Path getSiteCertificate() {
+        return directory.resolve("site.crt");
+    }
+
+    /** The unencrypted PKCS #8 key of the site's certificate. */
+    public Path getSiteKey() {
+        return directory.resolve("site.key");
+    }
+
+    /** The password of the admin port when it listens beyond loopback. */
+    public Path getMonitorPassword() {
+        return directory.resolve("monitor.password");
+    }
+
+    /** Throws {@link ConfigurationException} if a secret is accessible to anyone but its owner. */
+    public void checkPermissions() throws IOException {
+        for (Path secret : List.of(getSiteKey(), getMonitorPassword())) {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(secret);
+            if (!PosixFilePermissions.fromString("rwx------").containsAll(permissions)) {
+                throw new ConfigurationException("%s has the permissions %s: run 'chmod 600' on it"
+                        .formatted(secret, PosixFilePermissions.toString(permissions)));
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.ordo.server.config;
+
+import com.google.common.net.HostAndPort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An optional key of {@code ordo.conf}. The constants are the only list of them: validation and the commented
+ * configuration file are derived from it.
+ *
+ * @param parser throws {@link IllegalArgumentException}, with the expected form as its message, on a wrong value
+ */
+public record Setting<T>(String key, String defaultText, String description, Function<String, T> parser) {
+    private static final List<Setting<?>> ALL = new ArrayList<>();
+    private static final Pattern SIZE_PATTERN = Pattern.compile("(\\d{1,9})\\s*([KMGT])i?B?");
+    private static final String AUTOMATIC = "auto";
+
+    public static final Setting<String> DATA_DIRECTORY = define(
+            "data.directory", "data", "The log and the rows. A relative path starts at this file.", text -> text);
+    public static final Setting<String> TLS_DIRECTORY =
+            define("tls.directory", "tls", "Holds ca.crt, site.crt, site.key and monitor.password.", text -> text);
+    public static final Setting<Optional<String>> CLIENT_LISTEN_ADDRESS = define(
+            "client.listen_address",
+            AUTOMATIC,
+            "The address of the SQL port; auto is this site's host. Beyond loopback, clients must use TLS.",
+            allowAutomatic(text -> text));
+    public static final Setting<Integer> CLIENT_MAX_CONNECTIONS = define(
+            "client.max_connections",
+            "10000",
+            "Further connections are refused with SQLSTATE 53300.",
+            text -> parseInteger(text, 1, 1_000_000));
+    public static final Setting<Optional<String>> PEER_LISTEN_ADDRESS = define(
+            "peer.listen_address",
+            AUTOMATIC,
+            "The address of the port for other sites; auto is this site's host.",
+            allowAutomatic(text -> text));
+    public static final Setting<Optional<HostAndPort>> PEER_PROXY = define(
+            "peer.proxy",
+            "none",
+            "host:port of a link emulator that carries all connections to other sites.",
+            Setting::parseProxy);
+    public static final Setting<String> ADMIN_LISTEN_ADDRESS = define(
+            "admin.listen_address",
+            "127.0.0.1",
+            "The address of the HTTP port. Beyond loopback, it uses HTTPS and requires monitor.password.",
+            text -> text);
+    public static final Setting<Optional<Long>> MEMORY_BUDGET = define(
+            "memory.budget",
+            AUTOMATIC,
+            "The memory that the heap, the caches and the page cache share; auto is the machine's memory.",
+            allowAutomatic(text -> parseSize(text, 256L << 20)));
+    public static final Setting<Optional<Long>> MEMORY_HEAP = define(
+            "memory.heap",
+            AUTOMATIC,
+            "The Java heap; auto is 40% of memory.budget, at most 16GB.",
+            allowAutomatic(text -> parseSize(text, 128L << 20)));
+    public static final Setting<Optional<Long>> MEMORY_BLOCK_CACHE = define(
+            "memory.block_cache",
+            AUTOMATIC,
+            "The cache of uncompressed rows; auto is 20% of memory.budget.",
+            allowAutomatic(text -> parseSize(text, 8L << 20)));
+    public static final Setting<Optional<Integer>> CPU_COUNT = define(
+            "cpu.count",
+            AUTOMATIC,
+            "The number of cores that the thread pools are sized for; auto is the machine's.",
+            allowAutomatic(text -> parseInteger(text, 1, 4096)));
+    public static final Setting<Long> LOG_RETENTION = define(
+            "log.retention",
+            "2GB",
+            "The applied log that is kept for other sites. A site that is further behind copies all rows.",
+            text -> parseSize(text, 1L << 20));
+
+    /** Returns all settings, in the order of the configuration file. */
+    public static List<Setting<?>> getAll() {
+        return List.copyOf(ALL);
+    }
+
+    private static <T> Setting<T> define(
+            String key, String defaultText, String description, Function<String, T> parser) {
+        Setting<T> setting = new Setting<>(key, defaultText, description, parser);
+        ALL.add(setting);
+        return setting;
+    }
+
+    private static <T> Function<String, Optional<T>> allowAutomatic(Function<String, T> parser) {
+        return text -> text.equals(AUTOMATIC) ? Optional.empty() : Optional.of(parser.apply(text));
+    }
+
+    static int parseInteger(String text, int minimum, int maximum) {
+        if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < minimum || Integer.parseInt(text) > maximum) {
+            throw new IllegalArgumentException("an integer between %d and %d".formatted(minimum, maximum));
+        }
+        return Integer.parseInt(text);
+    }
+
+    private static long parseSize(String text, long minimumBytes) {
+        Matcher matcher = SIZE_PATTERN.matcher(text.toUpperCase(Locale.ROOT).replace('I', 'i'));
+        if (matcher.matches()) {
+            int shift = 10 * ("KMGT".indexOf(matcher.group(2)) + 1);
+            long count = Long.parseLong(matcher.group(1));
+            if (count < Long.MAX_VALUE >> shift && count << shift >= minimumBytes) {
+                return count << shift;
+            }
+        }
+        throw new IllegalArgumentException(
+                "a size of at least %dMB, such as 512MB or 4GB".formatted(minimumBytes >> 20));
+    }
+
+    private static Optional<HostAndPort> parseProxy(String text) {
+        if (text.equals("none")) {
+            return Optional.empty();
+        }
+        if (!text.matches(".+:\\d{1,5}")) {
+            throw new IllegalArgumentException("host:port or none");
+        }
+        return Optional.of(HostAndPort.fromString(text));
+    }
+}
