@@ -1,0 +1,59 @@
+package dev.ordo.broadcast;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Local tuning. No setting affects safety, and sites may differ.
+ *
+ * @param failureTimeoutNanos the silence after which a site counts as failed; other timeouts are derived from it
+ * @param diskTimeoutNanos the age of an unsynced write at which the disk counts as stalled
+ * @param coalescingNanos the minimum interval between two seqno assignments, and between two acks
+ * @param relayPayloads whether origins send payloads to the sequencer alone, which forwards them. It keeps origins'
+ *     traffic low, but multiplies the sequencer's by the number of sites, so it is off by default. Turn it on only where
+ *     the sequencer has far more bandwidth than the others (journal/payload-dissemination.md)
+ * @param maxInFlightBytes the limit of one origin's sent and unstable payloads. The unstable part of the log, its
+ *     unsynced part, and the cache of stable entries are each limited to four times this
+ * @param maxUnappliedBytes the limit of delivered entries that {@link Broadcast#handleApplied} has not confirmed
+ */
+public record BroadcastSettings(
+        long failureTimeoutNanos,
+        long diskTimeoutNanos,
+        long coalescingNanos,
+        boolean relayPayloads,
+        long maxInFlightBytes,
+        long maxUnappliedBytes) {
+    /** Settings for round trips of up to 160 ms. */
+    public static final BroadcastSettings DEFAULT = new BroadcastSettings(
+            TimeUnit.MILLISECONDS.toNanos(400),
+            TimeUnit.MILLISECONDS.toNanos(1000),
+            TimeUnit.MILLISECONDS.toNanos(1),
+            false,
+            16 << 20,
+            64 << 20);
+
+    public BroadcastSettings {
+        if (failureTimeoutNanos <= 0
+                || diskTimeoutNanos <= 0
+                || coalescingNanos < 0
+                || maxInFlightBytes <= 0
+                || maxUnappliedBytes <= 0) {
+            throw new IllegalArgumentException(
+                    ("settings must be positive: failureTimeoutNanos=%d, diskTimeoutNanos=%d,"
+                                    + " coalescingNanos=%d, maxInFlightBytes=%d, maxUnappliedBytes=%d")
+                            .formatted(
+                                    failureTimeoutNanos,
+                                    diskTimeoutNanos,
+                                    coalescingNanos,
+                                    maxInFlightBytes,
+                                    maxUnappliedBytes));
+        }
+    }
+
+    long getHeartbeatIntervalNanos() {
+        return failureTimeoutNanos / 8;
+    }
+
+    long getMaxLogBufferBytes() {
+        return 4 * maxInFlightBytes;
+    }
+}

@@ -1,0 +1,17 @@
+package dev.ordo.broadcast;
+
+/** Sends frames to other sites. No method may block or call back into {@link Broadcast}. */
+public interface Network {
+    /** The size limit of a frame, in bytes. */
+    int MAX_FRAME_BYTES = Payload.MAX_DATA_BYTES + (4 << 20);
+
+    /**
+     * Sends a frame, to be passed to {@link Broadcast#handleFrame} at the destination. Frames may be lost, duplicated
+     * or reordered, so drop them when a connection is down or its queue is full. The array is never modified, and may
+     * be passed for several destinations.
+     */
+    void send(int destinationSiteId, Channel channel, byte[] frame);
+
+    /** Announces the latest configuration in the log, whose sites must become reachable. It may not be stable yet. */
+    void updateConfiguration(Configuration configuration);
+}

@@ -1,0 +1,76 @@
+package dev.ordo.broadcast;
+
+import java.util.ArrayDeque;
+
+/**
+ * What a starting site found on its disk. Create it with one of the three factories, then {@link #add} the log's
+ * entries. It keeps only the unstable tail in memory; {@link Broadcast} reads the rest again when it delivers it.
+ */
+public final class RecoveredLog {
+    final long baseSeqno;
+    final boolean hasAppliedState;
+    final OrderState stableState;
+    final ArrayDeque<Entry> unstableEntries = new ArrayDeque<>();
+    /** The seqno of the first entry on disk, or 0 if no entry on disk continues the base. */
+    long firstSeqno;
+
+    private final long baseView;
+    private long lowestAddedSeqno;
+    private boolean isSuperseded;
+
+    private RecoveredLog(OrderState base, boolean hasAppliedState) {
+        this.baseSeqno = base.getSeqno();
+        this.baseView = base.getView();
+        this.hasAppliedState = hasAppliedState;
+        this.stableState = base.copy();
+    }
+
+    /** For a site whose applied state is at {@code appliedState}. Delivery starts at the seqno after it. */
+    public static RecoveredLog create(OrderState appliedState) {
+        return new RecoveredLog(appliedState, true);
+    }
+
+    /**
+     * For a site that stopped during a state transfer, so that its applied state is missing or older than the base that
+     * {@link LogStore#resetLog} stored. The broadcast will require a state transfer.
+     */
+    public static RecoveredLog createWithoutState(OrderState logBase) {
+        return new RecoveredLog(logBase, false);
+    }
+
+    /**
+     * For a site with neither an applied state nor a usable log. Its vote must be suspect. The configuration only names
+     * sites to contact. The broadcast will require a state transfer.
+     */
+    public static RecoveredLog createEmpty(Configuration seedConfiguration) {
+        return new RecoveredLog(OrderState.createFounding(seedConfiguration, 0), false);
+    }
+
+    /**
+     * Adds the log's next entry. Entries below the base seqno may be omitted; {@link Broadcast#handleLogTrimmed} then
+     * reports where the log really starts. A log that ends before the base, or conflicts with it, is reset.
+     */
+    public void add(Entry entry) {
+        if (lowestAddedSeqno == 0) {
+            lowestAddedSeqno = entry.seqno();
+        }
+        isSuperseded |= (entry.seqno() == baseSeqno && entry.view() != baseView)
+                || (entry.seqno() == baseSeqno + 1 && entry.getPreviousView() != baseView);
+        if (isSuperseded || entry.seqno() < baseSeqno) {
+            return;
+        }
+        firstSeqno = lowestAddedSeqno;
+        if (entry.seqno() == baseSeqno) {
+            return;
+        }
+        long expectedSeqno = stableState.getSeqno() + unstableEntries.size() + 1;
+        if (entry.seqno() != expectedSeqno) {
+            throw new IllegalArgumentException(
+                    "gap in the log: seqno=%d, expectedSeqno=%d".formatted(entry.seqno(), expectedSeqno));
+        }
+        unstableEntries.addLast(entry);
+        while (stableState.getSeqno() < entry.stableSeqno()) {
+            stableState.apply(unstableEntries.removeFirst());
+        }
+    }
+}

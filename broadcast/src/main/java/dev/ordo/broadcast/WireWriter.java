@@ -1,0 +1,67 @@
+package dev.ordo.broadcast;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Builds the encodings that {@link WireReader} reads. */
+final class WireWriter {
+    private byte[] buffer;
+    private int length;
+
+    WireWriter(int initialCapacity) {
+        buffer = new byte[initialCapacity];
+    }
+
+    WireWriter writeByte(int value) {
+        reserve(1);
+        buffer[length++] = (byte) value;
+        return this;
+    }
+
+    WireWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    /** Writes an unsigned LEB128 number. */
+    WireWriter writeVarLong(long value) {
+        reserve(10);
+        long remaining = value;
+        while ((remaining & ~0x7FL) != 0) {
+            buffer[length++] = (byte) (remaining | 0x80);
+            remaining >>>= 7;
+        }
+        buffer[length++] = (byte) remaining;
+        return this;
+    }
+
+    WireWriter writeLong(long value) {
+        reserve(Long.BYTES);
+        for (int shift = 56; shift >= 0; shift -= 8) {
+            buffer[length++] = (byte) (value >>> shift);
+        }
+        return this;
+    }
+
+    /** Writes a length and the bytes. */
+    WireWriter writeBytes(byte[] bytes) {
+        writeVarLong(bytes.length);
+        reserve(bytes.length);
+        System.arraycopy(bytes, 0, buffer, length, bytes.length);
+        length += bytes.length;
+        return this;
+    }
+
+    WireWriter writeString(String value) {
+        return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    byte[] toByteArray() {
+        return Arrays.copyOf(buffer, length);
+    }
+
+    private void reserve(int byteCount) {
+        if (length + byteCount > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(length + byteCount, buffer.length * 2));
+        }
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * Uniform total order broadcast and group membership over opaque payloads, as a state machine without I/O.
+ *
+ * <p>{@link dev.ordo.broadcast.Broadcast} takes the events. Its effects go to a {@link dev.ordo.broadcast.Network}, a
+ * {@link dev.ordo.broadcast.LogStore} and a {@link dev.ordo.broadcast.DeliveryListener}. The protocol is described in
+ * docs/broadcast.md, and its invariant in docs/invariant.md.
+ */
+@NullMarked
+package dev.ordo.broadcast;
+
+import org.jspecify.annotations.NullMarked;
