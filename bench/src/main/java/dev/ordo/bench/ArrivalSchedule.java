@@ -1,0 +1,46 @@
+package dev.ordo.bench;
+
+import java.util.SplittableRandom;
+
+/**
+ * Poisson arrivals, independent of the answers. Each free connection takes the next arrival and waits for its time,
+ * which equals a FIFO queue in front of the connections without a handoff between threads.
+ */
+final class ArrivalSchedule {
+    static final long END = Long.MAX_VALUE;
+
+    private final SplittableRandom random = new SplittableRandom();
+    private final double peakRate;
+    private final RunSettings.Burst burst;
+    private final RunSettings settings;
+    private double elapsedSeconds;
+
+    ArrivalSchedule(double rate, RunSettings.Burst burst, RunSettings settings) {
+        this.peakRate = rate * Math.max(1, burst.factor());
+        this.burst = burst;
+        this.settings = settings;
+    }
+
+    /** Returns the next arrival in nanoseconds from the start of the warm-up, or {@link #END}. */
+    synchronized long takeNextArrival() {
+        // Thinning: draws at the peak rate, and keeps each arrival with the probability of the current rate.
+        do {
+            elapsedSeconds += random.nextExponential() / peakRate;
+            if (elapsedSeconds >= settings.warmUpSeconds() + settings.durationSeconds()) {
+                return END;
+            }
+        } while (random.nextDouble(Math.max(1, burst.factor())) >= getRateFactor());
+        return (long) (elapsedSeconds * 1e9);
+    }
+
+    /** The rate rises linearly over the first half of the warm-up, while the generator's own code is compiled. */
+    private double getRateFactor() {
+        double measuredSeconds = elapsedSeconds - settings.warmUpSeconds();
+        if (measuredSeconds < 0) {
+            return Math.min(1, 2 * elapsedSeconds / settings.warmUpSeconds());
+        }
+        boolean isBurst = measuredSeconds >= burst.startSecond()
+                && measuredSeconds < burst.startSecond() + burst.durationSeconds();
+        return isBurst ? burst.factor() : 1;
+    }
+}

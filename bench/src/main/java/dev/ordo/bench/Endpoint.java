@@ -1,0 +1,33 @@
+package dev.ordo.bench;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+
+/** A JDBC URL with its credentials. Parameters in the URL take precedence. */
+public record Endpoint(String url, String user, String password) {
+    public Connection connect(String applicationName) throws SQLException {
+        var properties = new Properties();
+        properties.setProperty("user", user);
+        properties.setProperty("password", password);
+        if (isPostgresProtocol()) {
+            properties.setProperty("ApplicationName", applicationName);
+            properties.setProperty("prepareThreshold", "1");
+        } else {
+            properties.setProperty("useServerPrepStmts", "true");
+        }
+        return DriverManager.getConnection(url, properties);
+    }
+
+    /** False for MariaDB and MySQL. */
+    boolean isPostgresProtocol() {
+        return url.startsWith("jdbc:postgresql:");
+    }
+
+    /** Omits the credentials and the URL's parameters, which may hold a password. */
+    @Override
+    public String toString() {
+        return url.replaceFirst("\\?.*", "");
+    }
+}

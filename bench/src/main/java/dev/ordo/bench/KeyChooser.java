@@ -1,0 +1,70 @@
+package dev.ordo.bench;
+
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Draws the keys of requests: skewed towards the departing trips, or uniformly over all rows. Thread-safe. */
+final class KeyChooser {
+    private static final double ZIPF_EXPONENT = 0.99;
+    /** New bookings spread over this many times the preloaded customers, who thus keep about 3 bookings each. */
+    private static final int CUSTOMER_GROWTH_FACTOR = 64;
+
+    record Seat(int tripId, int seatNo) {
+        long toKey() {
+            return DataSet.toSeatKey(tripId, seatNo);
+        }
+    }
+
+    private final DataSet dataSet;
+    private final boolean isUniform;
+    private final double[] cumulativeWeights;
+
+    KeyChooser(DataSet dataSet, Workload workload, int hotRowCount) {
+        this.dataSet = dataSet;
+        this.isUniform = workload == Workload.UNIFORM;
+        this.cumulativeWeights = new double[hotRowCount];
+        Arrays.setAll(cumulativeWeights, index -> Math.pow(index + 1, -ZIPF_EXPONENT));
+        Arrays.parallelPrefix(cumulativeWeights, Double::sum);
+    }
+
+    int drawInventoryId() {
+        if (isUniform) {
+            return drawBetween(1, dataSet.tripCount() * DataSet.FARE_CLASS_COUNT);
+        }
+        double weight = ThreadLocalRandom.current().nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
+        int index = Arrays.binarySearch(cumulativeWeights, weight);
+        return 1 + (index >= 0 ? index : -index - 1);
+    }
+
+    Seat drawSeatToSell() {
+        int firstTripId = isUniform ? 1 : DataSet.DEPARTING_TRIP_COUNT + 1;
+        return new Seat(drawBetween(firstTripId, dataSet.tripCount()), drawBetween(1, DataSet.SEATS_PER_TRIP));
+    }
+
+    Seat drawSeatToHold() {
+        return isUniform ? drawSeatToSell() : new Seat(drawBetween(1, DataSet.DEPARTING_TRIP_COUNT), drawBetween(1, 3));
+    }
+
+    Seat drawSeatToRead() {
+        return isUniform || ThreadLocalRandom.current().nextBoolean()
+                ? drawSeatToSell()
+                : new Seat(drawBetween(1, DataSet.DEPARTING_TRIP_COUNT), drawBetween(1, DataSet.SEATS_PER_TRIP));
+    }
+
+    int drawTripId() {
+        return drawBetween(1, dataSet.tripCount());
+    }
+
+    long drawPreloadedCustomerId() {
+        return 1 + ThreadLocalRandom.current().nextLong(dataSet.getCustomerCount());
+    }
+
+    long drawCustomerId() {
+        return 1 + ThreadLocalRandom.current().nextLong(dataSet.getCustomerCount() * CUSTOMER_GROWTH_FACTOR);
+    }
+
+    /** Both bounds are inclusive. */
+    static int drawBetween(int minimum, int maximum) {
+        return ThreadLocalRandom.current().nextInt(minimum, maximum + 1);
+    }
+}

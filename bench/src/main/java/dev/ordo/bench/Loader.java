@@ -1,0 +1,125 @@
+package dev.ordo.bench;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.RateLimiter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.postgresql.PGConnection;
+
+/** Replaces the rail tables with freshly generated ones. */
+public final class Loader {
+    private static final int ROWS_PER_TRANSACTION = 4000;
+    private static final int MAX_ATTEMPT_COUNT = 300;
+    private static final Set<String> RETRYABLE_STATES = Set.of("40001", "53000", "25006");
+
+    private final Endpoint endpoint;
+    private final int connectionCount;
+    private final PrintStream progress;
+    private final RateLimiter progressLimiter = RateLimiter.create(0.5);
+
+    public Loader(Endpoint endpoint, int connectionCount, PrintStream progress) {
+        this.endpoint = endpoint;
+        this.connectionCount = connectionCount;
+        this.progress = progress;
+    }
+
+    public void load(DataSet dataSet) throws SQLException, IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        List<TableRows> tables = TableRows.listTables(dataSet);
+        createSchema(dataSet, tables);
+        for (TableRows table : tables) {
+            var nextIndex = new AtomicLong();
+            int taskCount = (int) Math.clamp(table.rowCount() / ROWS_PER_TRANSACTION, 1L, connectionCount);
+            Callable<Long> task = () -> loadRows(table, nextIndex);
+            Parallel.callAll(taskCount, Collections.nCopies(taskCount, task));
+        }
+        progress.printf(
+                "loaded %,d rows in %.1f s%n",
+                tables.stream().mapToLong(TableRows::rowCount).sum(), (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    private void createSchema(DataSet dataSet, List<TableRows> tables) throws SQLException, IOException {
+        String schema = TableRows.getSchema(dataSet);
+        if (!endpoint.isPostgresProtocol()) {
+            schema = schema.replace("timestamptz", "datetime");
+        }
+        try (var connection = endpoint.connect("bench-load");
+                var statement = connection.createStatement()) {
+            for (TableRows table : tables.reversed()) {
+                statement.execute("DROP TABLE IF EXISTS " + table.table());
+            }
+            for (String sql : Splitter.on(';').trimResults().omitEmptyStrings().split(schema)) {
+                statement.execute(sql);
+            }
+        }
+    }
+
+    private long loadRows(TableRows table, AtomicLong nextIndex)
+            throws SQLException, IOException, InterruptedException {
+        long rowCount = 0;
+        try (var connection = endpoint.connect("bench-load")) {
+            long startIndex;
+            while ((startIndex = nextIndex.getAndAdd(ROWS_PER_TRANSACTION)) < table.rowCount()) {
+                long endIndex = Math.min(table.rowCount(), startIndex + ROWS_PER_TRANSACTION);
+                writeRowsWithRetry(connection, table, startIndex, endIndex);
+                rowCount += endIndex - startIndex;
+                if (progressLimiter.tryAcquire()) {
+                    progress.printf("loading %s: %,d of %,d rows%n", table.table(), endIndex, table.rowCount());
+                }
+            }
+        }
+        return rowCount;
+    }
+
+    private void writeRowsWithRetry(Connection connection, TableRows table, long startIndex, long endIndex)
+            throws SQLException, IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                if (endpoint.isPostgresProtocol()) {
+                    var text = new ByteArrayInputStream(table.encodeCopyText(startIndex, endIndex));
+                    connection
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyIn("COPY " + table.table() + " FROM STDIN", text);
+                } else {
+                    insertRows(connection, table, startIndex, endIndex);
+                }
+                return;
+            } catch (SQLException exception) {
+                if (attempt == MAX_ATTEMPT_COUNT
+                        || !RETRYABLE_STATES.contains(String.valueOf(exception.getSQLState()))) {
+                    throw exception;
+                }
+                Thread.sleep(Duration.ofMillis(200));
+            }
+        }
+    }
+
+    private static void insertRows(Connection connection, TableRows table, long startIndex, long endIndex)
+            throws SQLException {
+        int columnCount = table.rowAt().apply(startIndex).length;
+        String placeholders = String.join(", ", Collections.nCopies(columnCount, "?"));
+        connection.setAutoCommit(false);
+        try (var insert =
+                connection.prepareStatement("INSERT INTO " + table.table() + " VALUES (" + placeholders + ")")) {
+            for (long index = startIndex; index < endIndex; index++) {
+                Object[] row = table.rowAt().apply(index);
+                for (int column = 0; column < columnCount; column++) {
+                    insert.setObject(column + 1, row[column]);
+                }
+                insert.addBatch();
+            }
+            insert.executeBatch();
+            connection.commit();
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.ordo.bench;
+
+import java.util.Locale;
+
+/** The updates and reads of the rail workload. */
+public enum RequestType {
+    SELL_SEAT(true),
+    SELL_INVENTORY(true),
+    HOLD_SEAT(true),
+    MOVE_VEHICLE(true),
+    REBOOK(true),
+    SELL_FIRST_FREE(true),
+    GET_SEAT(false),
+    GET_AVAILABILITY(false),
+    LIST_BOOKINGS(false),
+    GET_SEAT_MAP(false);
+
+    private final boolean isUpdate;
+
+    RequestType(boolean isUpdate) {
+        this.isUpdate = isUpdate;
+    }
+
+    public boolean isUpdate() {
+        return isUpdate;
+    }
+
+    String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

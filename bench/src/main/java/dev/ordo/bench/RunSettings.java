@@ -1,0 +1,48 @@
+package dev.ordo.bench;
+
+import java.util.List;
+
+/**
+ * The parameters of one generator process. Rates are requests a second over all {@code siteCount} sites.
+ *
+ * @param endpoints one for each site that this process loads, numbered from {@code firstSite}
+ * @param updateConnectionCount for each site; 0 derives it from the rate
+ * @param startEpochMillis when the warm-up starts; 0 means as soon as all connections are open
+ * @param train the train that the first-free workload sells, from 1
+ * @param usesRequestIds whether updates carry {@code ordo.request_id}, which resolves unknown outcomes
+ * @param isSingleClient whether all sites' connections share one {@code application_name}
+ */
+public record RunSettings(
+        List<Endpoint> endpoints,
+        int firstSite,
+        int siteCount,
+        Workload workload,
+        double updateRate,
+        double readRate,
+        Burst burst,
+        int warmUpSeconds,
+        int durationSeconds,
+        int updateConnectionCount,
+        long startEpochMillis,
+        int hotRowCount,
+        int train,
+        boolean usesRequestIds,
+        boolean isSingleClient) {
+    public static final int DEFAULT_HOT_ROW_COUNT = DataSet.HOT_ROW_COUNT;
+
+    /** Multiplies the update rate by {@code factor} for a time. {@code startSecond} counts from the warm-up's end. */
+    public record Burst(int startSecond, int durationSeconds, double factor) {
+        public static final Burst NONE = new Burst(0, 0, 1);
+    }
+
+    public RunSettings {
+        if (durationSeconds < 1 || warmUpSeconds < 0 || updateRate < 0 || readRate < 0 || burst.factor() <= 0) {
+            throw new IllegalArgumentException(
+                    "the duration and the burst factor must be positive, and the warm-up and the rates not negative");
+        }
+        if (hotRowCount < (workload == Workload.REBOOK ? 2 : 1) || hotRowCount > DataSet.HOT_ROW_COUNT) {
+            throw new IllegalArgumentException(
+                    "hotRowCount=%d is out of range for workload=%s".formatted(hotRowCount, workload));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package dev.ordo.bench;
+
+import dev.ordo.bench.Statistics.Counter;
+import java.sql.SQLException;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Sends the requests of an arrival schedule over one connection, retries them, and records their outcomes. */
+final class Worker implements Runnable {
+    /** A request has failed if it has no final answer this long after its arrival. */
+    static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long BASE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private enum Outcome {
+        COMMITTED,
+        REFUSED,
+        ABORTED,
+        /** Not committed; the connection or the site failed. */
+        INTERRUPTED,
+        OVERLOADED,
+        UNKNOWN
+    }
+
+    final ClientConnection connection;
+    private final Run run;
+    private final SiteClient client;
+    private final ArrivalSchedule schedule;
+    private final Supplier<Request> requests;
+
+    Worker(Run run, SiteClient client, ArrivalSchedule schedule, Supplier<Request> requests) {
+        this.run = run;
+        this.client = client;
+        this.schedule = schedule;
+        this.requests = requests;
+        this.connection = new ClientConnection(client);
+    }
+
+    @Override
+    public void run() {
+        long arrivalNanos;
+        while ((arrivalNanos = schedule.takeNextArrival()) != ArrivalSchedule.END) {
+            run.waitUntil(arrivalNanos);
+            process(requests.get(), arrivalNanos);
+        }
+    }
+
+    private void process(Request request, long arrivalNanos) {
+        long deadlineNanos = arrivalNanos + DEADLINE_NANOS;
+        Outcome outcome = Outcome.INTERRUPTED;
+        for (int attempt = 0; run.getElapsedNanos() < deadlineNanos; attempt++) {
+            outcome = executeAttempt(request, deadlineNanos);
+            if (outcome == Outcome.ABORTED) {
+                run.record(client, request.type(), arrivalNanos, statistics -> statistics.increment(Counter.ABORT));
+            } else if (outcome != Outcome.INTERRUPTED) {
+                break;
+            }
+            long maxBackoffNanos = Math.min(MAX_BACKOFF_NANOS, BASE_BACKOFF_NANOS << Math.min(attempt, 8));
+            run.waitUntil(run.getElapsedNanos() + ThreadLocalRandom.current().nextLong(maxBackoffNanos));
+        }
+        recordOutcome(request, outcome, arrivalNanos);
+    }
+
+    private void recordOutcome(Request request, Outcome outcome, long arrivalNanos) {
+        long latencyNanos = run.getElapsedNanos() - arrivalNanos;
+        if (outcome == Outcome.COMMITTED && request.type().isUpdate()) {
+            request.effect().accept(run.acknowledged);
+            request.onCommit().run();
+            client.recordCommitTime(run.toMeasuredNanos(arrivalNanos + latencyNanos));
+        } else if (outcome == Outcome.UNKNOWN) {
+            request.effect().accept(run.unknown);
+        }
+        boolean isAnswered =
+                (outcome == Outcome.COMMITTED || outcome == Outcome.REFUSED) && latencyNanos <= DEADLINE_NANOS;
+        run.record(client, request.type(), arrivalNanos, statistics -> {
+            switch (outcome) {
+                case COMMITTED -> statistics.increment(Counter.COMMIT);
+                case REFUSED -> statistics.increment(Counter.REFUSAL);
+                case OVERLOADED -> statistics.increment(Counter.OVERLOAD);
+                case UNKNOWN -> statistics.increment(Counter.UNKNOWN_OUTCOME);
+                case ABORTED, INTERRUPTED -> {}
+            }
+            if (isAnswered) {
+                statistics.recordLatency(latencyNanos);
+            } else {
+                statistics.recordFailure();
+            }
+        });
+    }
+
+    private Outcome executeAttempt(Request request, long deadlineNanos) {
+        boolean hasRequestId = run.settings.usesRequestIds() && request.type().isUpdate();
+        String requestId = hasRequestId
+                ? new UUID(
+                                ThreadLocalRandom.current().nextLong(),
+                                ThreadLocalRandom.current().nextLong())
+                        .toString()
+                : "";
+        try {
+            if (hasRequestId) {
+                connection.startAttempt(true);
+                try (var statement = connection.open().createStatement()) {
+                    statement.execute("SET ordo.request_id = '" + requestId + "'");
+                }
+            }
+            connection.startAttempt(request.isAutoCommit());
+            if (!request.body().execute(connection)) {
+                connection.rollBack();
+                return Outcome.REFUSED;
+            }
+            if (!request.isAutoCommit()) {
+                connection.commit();
+            }
+            return Outcome.COMMITTED;
+        } catch (SQLException exception) {
+            Outcome outcome = classifyError(exception);
+            return outcome == Outcome.UNKNOWN && hasRequestId ? resolveRequest(requestId, deadlineNanos) : outcome;
+        }
+    }
+
+    private Outcome classifyError(SQLException exception) {
+        String sqlState = String.valueOf(exception.getSQLState());
+        if (sqlState.equals("40001") || sqlState.equals("40P01") || sqlState.equals("53000")) {
+            connection.rollBack();
+            return sqlState.equals("53000") ? Outcome.OVERLOADED : Outcome.ABORTED;
+        }
+        run.recordError(exception);
+        connection.close();
+        boolean isNotSubmitted = !connection.isCommitSent() || sqlState.equals("25006") || sqlState.equals("57P03");
+        return isNotSubmitted ? Outcome.INTERRUPTED : Outcome.UNKNOWN;
+    }
+
+    private Outcome resolveRequest(String requestId, long deadlineNanos) {
+        while (run.getElapsedNanos() < deadlineNanos) {
+            try {
+                connection.startAttempt(true);
+                try (var row = connection.query("SELECT ordo_resolve_request(?)", requestId)) {
+                    row.next();
+                    return row.getString(1).equals("committed") ? Outcome.COMMITTED : Outcome.INTERRUPTED;
+                }
+            } catch (SQLException exception) {
+                run.recordError(exception);
+                connection.close();
+                run.waitUntil(run.getElapsedNanos() + MAX_BACKOFF_NANOS);
+            }
+        }
+        return Outcome.UNKNOWN;
+    }
+}

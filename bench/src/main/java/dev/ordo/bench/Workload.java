@@ -1,0 +1,42 @@
+package dev.ordo.bench;
+
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/** A variant of the rail workload: its mix of updates, and how it draws keys. */
+public enum Workload {
+    PEAK,
+    UNIFORM,
+    STORM,
+    REBOOK,
+    CLIENT_RMW,
+    FIRST_FREE;
+
+    RequestType drawUpdateType(RandomGenerator random) {
+        if (this == STORM) {
+            return RequestType.SELL_INVENTORY;
+        }
+        if (this == REBOOK) {
+            return RequestType.REBOOK;
+        }
+        int percentile = random.nextInt(100);
+        if (percentile < 70) {
+            return percentile < 50 ? RequestType.SELL_SEAT : RequestType.SELL_INVENTORY;
+        }
+        return percentile < 75 ? RequestType.HOLD_SEAT : RequestType.MOVE_VEHICLE;
+    }
+
+    static RequestType drawReadType(RandomGenerator random) {
+        int percentile = random.nextInt(100);
+        if (percentile < 75) {
+            return percentile < 50 ? RequestType.GET_SEAT : RequestType.GET_AVAILABILITY;
+        }
+        return percentile < 90 ? RequestType.LIST_BOOKINGS : RequestType.GET_SEAT_MAP;
+    }
+
+    /** Returns the name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}
