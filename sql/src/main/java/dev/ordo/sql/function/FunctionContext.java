@@ -1,0 +1,18 @@
+package dev.ordo.sql.function;
+
+import dev.ordo.sql.type.ValueContext;
+
+/** Supplies every input of a function that is not an argument, so that replay can repeat it. */
+public interface FunctionContext extends ValueContext {
+    /** Returns {@code statement_timestamp()} as a timestamptz value. */
+    long getStatementTimestamp();
+
+    /** Returns {@code clock_timestamp()} as a timestamptz value. */
+    long getClockTimestamp();
+
+    /** Returns 64 random bits, for {@code random()} and {@code gen_random_uuid()}. */
+    long nextRandomLong();
+
+    /** Charges work that grows with the arguments, in units of about one byte processed; throws past the budget. */
+    default void chargeWork(long units) {}
+}

@@ -1,0 +1,104 @@
+package dev.ordo.sql.type;
+
+import static dev.ordo.sql.type.DateTimes.MICROS_PER_SECOND;
+
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+
+/** The output of dates, times and intervals in {@code DateStyle = ISO} and {@code IntervalStyle = postgres}. */
+public final class DateTimeFormat {
+    private DateTimeFormat() {}
+
+    static String formatDate(long date) {
+        if (!DateTimes.isFinite(date)) {
+            return formatInfinity(date);
+        }
+        StringBuilder out = new StringBuilder(16);
+        boolean isBeforeChrist = appendDate(out, date);
+        return (isBeforeChrist ? out.append(" BC") : out).toString();
+    }
+
+    static String formatTime(long time) {
+        return appendTime(new StringBuilder(16), time).toString();
+    }
+
+    /** Formats a timestamp, or a timestamptz if {@code zone} is not null. JSON uses the {@code isXsd} variant. */
+    public static String formatTimestamp(long timestamp, @Nullable SqlTimeZone zone, boolean isXsd) {
+        if (!DateTimes.isFinite(timestamp)) {
+            return formatInfinity(timestamp);
+        }
+        int offsetSeconds = zone == null ? 0 : zone.getOffsetSeconds(timestamp);
+        long local = timestamp + offsetSeconds * MICROS_PER_SECOND;
+        StringBuilder out = new StringBuilder(36);
+        boolean isBeforeChrist = appendDate(out, DateTimes.getDate(local));
+        appendTime(out.append(isXsd ? 'T' : ' '), DateTimes.getTime(local));
+        if (zone != null) {
+            out.append(offsetSeconds == 0 ? "+00" : SqlTimeZone.formatOffset(offsetSeconds));
+            if (isXsd && offsetSeconds % 3600 == 0) {
+                out.append(":00");
+            }
+        }
+        return (isBeforeChrist ? out.append(" BC") : out).toString();
+    }
+
+    static String formatInterval(Interval interval) {
+        StringBuilder out = new StringBuilder();
+        int[] amounts = {interval.months() / 12, interval.months() % 12, interval.days()};
+        String[] units = {" year", " mon", " day"};
+        boolean followsNegative = false;
+        for (int i = 0; i < amounts.length; i++) {
+            if (amounts[i] != 0) {
+                out.append(out.isEmpty() ? "" : " ").append(followsNegative && amounts[i] > 0 ? "+" : "");
+                out.append(amounts[i]).append(units[i]).append(amounts[i] == 1 ? "" : "s");
+                followsNegative = amounts[i] < 0;
+            }
+        }
+        if (out.isEmpty() || interval.micros() != 0) {
+            out.append(out.isEmpty() ? "" : " ").append(interval.micros() < 0 ? "-" : followsNegative ? "+" : "");
+            appendTime(out, interval.micros());
+        }
+        return out.toString();
+    }
+
+    /** Appends a non-negative {@code value} with leading zeros up to {@code width}. */
+    public static void appendPadded(StringBuilder out, long value, int width) {
+        long limit = 10;
+        for (int digitCount = 1; digitCount < width; digitCount++, limit *= 10) {
+            if (value < limit) {
+                out.append('0');
+            }
+        }
+        out.append(value);
+    }
+
+    private static String formatInfinity(long value) {
+        return value > 0 ? "infinity" : "-infinity";
+    }
+
+    /** Returns whether the year is BC. */
+    private static boolean appendDate(StringBuilder out, long date) {
+        LocalDate localDate = DateTimes.toLocalDate(date);
+        int year = localDate.getYear();
+        appendPadded(out, year > 0 ? year : 1 - year, 4);
+        appendPadded(out.append('-'), localDate.getMonthValue(), 2);
+        appendPadded(out.append('-'), localDate.getDayOfMonth(), 2);
+        return year <= 0;
+    }
+
+    /** Appends the magnitude of {@code micros}. */
+    private static StringBuilder appendTime(StringBuilder out, long micros) {
+        long seconds = Math.abs(micros / MICROS_PER_SECOND);
+        appendPadded(out, seconds / 3600, 2);
+        appendPadded(out.append(':'), seconds / 60 % 60, 2);
+        appendPadded(out.append(':'), seconds % 60, 2);
+        long fraction = Math.abs(micros % MICROS_PER_SECOND);
+        if (fraction != 0) {
+            int width = 6;
+            for (; fraction % 10 == 0; fraction /= 10) {
+                width--;
+            }
+            appendPadded(out.append('.'), fraction, width);
+        }
+        return out;
+    }
+}

@@ -1,0 +1,23 @@
+package dev.ordo.sql.type;
+
+import dev.ordo.sql.error.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/** The session state on which parsing, formatting and casting depend. */
+public interface ValueContext {
+    /** Returns the session's {@code TimeZone} setting. */
+    SqlTimeZone getTimeZone();
+
+    /** Returns {@code now()} as a timestamptz value; see {@link DateTimes#fromInstant}. */
+    long getTransactionTimestamp();
+
+    /** Returns the OID of the object that the reg type {@code type} calls {@code name}, or throws if there is none. */
+    default long resolveObjectOid(SqlType type, String name) {
+        throw SqlException.unsupported("input of a " + type.name() + " name in this context");
+    }
+
+    /** Returns the name that the reg type {@code type} prints for {@code oid}, or null to print the number. */
+    default @Nullable String findObjectName(SqlType type, long oid) {
+        return null;
+    }
+}
