@@ -1,6 +1,7 @@
 package dev.ordo.server.config;
 
 import com.google.common.net.InetAddresses;
+import dev.ordo.transport.PeerSecurity;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -80,7 +81,8 @@ final class CertificateAuthority {
     /** Writes a new key and certificate for {@code site}, and this authority's certificate, to {@code files}. */
     void issueCertificate(UUID clusterId, SiteAddress site, SecurityFiles files) throws IOException {
         KeyPair keys = generateKeyPair();
-        X500Name subject = new X500Name("O=%s, CN=site-%d".formatted(clusterId, site.id()));
+        X500Name subject = X500Name.getInstance(
+                PeerSecurity.createSubject(clusterId, site.id()).getEncoded());
         int hostType = InetAddresses.isInetAddress(site.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
         X509v3CertificateBuilder builder = createBuilder(certificate.getSubject(), subject, keys)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))

@@ -1,0 +1,75 @@
+package dev.ordo.log;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+
+/** Appends records to a new segment. After any failure it must be closed, since a failed fsync cannot be repeated. */
+final class SegmentWriter implements Closeable {
+    private final Segment segment;
+    private final FileChannel channel;
+    private final ByteBuffer buffer;
+    private long nextSeqno;
+    /** The offset after the last record, written or buffered. */
+    private long endOffset = Segment.FIRST_RECORD_OFFSET;
+
+    private long bufferOffset = Segment.FIRST_RECORD_OFFSET;
+
+    /** @param buffer holds records until they are written; its content is discarded */
+    SegmentWriter(Segment segment, ByteBuffer buffer) throws IOException {
+        this.segment = segment;
+        this.buffer = buffer.clear();
+        channel = FileChannel.open(segment.file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        nextSeqno = segment.firstSeqno;
+    }
+
+    /** Makes the empty segment durable, so that the manifest may name it. */
+    void initializeFile() throws IOException {
+        writeSyncMark();
+        channel.force(false);
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    void appendRecord(byte[] record) throws IOException {
+        if (buffer.remaining() < Segment.RECORD_HEADER_BYTES) {
+            writeBuffer();
+        }
+        buffer.putInt(record.length).putInt(segment.computeChecksum(nextSeqno, record));
+        for (int copiedBytes = 0; copiedBytes < record.length; ) {
+            if (!buffer.hasRemaining()) {
+                writeBuffer();
+            }
+            int length = Math.min(buffer.remaining(), record.length - copiedBytes);
+            buffer.put(record, copiedBytes, length);
+            copiedBytes += length;
+        }
+        endOffset = segment.indexRecord(nextSeqno++, endOffset, record.length);
+    }
+
+    /** Makes all records durable. The sync mark follows them, and reaches the disk with the next fsync. */
+    void syncRecords() throws IOException {
+        writeBuffer();
+        channel.force(false);
+        writeSyncMark();
+    }
+
+    private void writeSyncMark() throws IOException {
+        StateFile.writeFully(channel, segment.encodeSyncMark(nextSeqno), 0);
+    }
+
+    private void writeBuffer() throws IOException {
+        StateFile.writeFully(channel, buffer.flip(), bufferOffset);
+        bufferOffset += buffer.limit();
+        buffer.clear();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

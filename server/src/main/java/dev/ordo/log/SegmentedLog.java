@@ -1,0 +1,263 @@
+package dev.ordo.log;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A durable sequence of non-empty records with consecutive seqnos.
+ *
+ * <p>A record's bytes in a segment are never overwritten while the manifest names the segment: after a restart, a
+ * failed write or the removal of a suffix, the log continues in a new segment. So no stale record can reappear.
+ *
+ * <p>One thread writes. Any thread may call {@link #readRecords}, {@link #adjustSpareFiles} and the getters.
+ */
+public final class SegmentedLog implements Closeable {
+    public static final int MAX_RECORD_BYTES = 16 << 20;
+    private static final int WRITE_BUFFER_BYTES = 256 << 10;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Path directory;
+    private final int segmentBytes;
+    private final SegmentPool pool;
+    private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+    private volatile Manifest manifest;
+    private @Nullable String damage;
+    private @Nullable SegmentWriter writer;
+    private long nextSeqno;
+
+    private SegmentedLog(Path directory, int segmentBytes, Manifest manifest, @Nullable String damage)
+            throws IOException {
+        this.directory = directory;
+        this.segmentBytes = segmentBytes;
+        this.manifest = manifest;
+        this.damage = damage;
+        pool = new SegmentPool(directory, segmentBytes, manifest.segments());
+    }
+
+    /** Creates an empty log that may be copied to another machine until its first write. */
+    public static void createPortable(Path directory, byte[] base) throws IOException {
+        Files.createDirectories(directory);
+        StateFile.writePortable(directory.resolve(Manifest.FILE_NAME), new Manifest(base, List.of()).encode());
+    }
+
+    /**
+     * Opens the log in {@code directory}, whatever its condition. Call {@link #recoverRecords} next. Neither method
+     * repairs anything, so the caller can record {@link #getDamage} durably before its first write does.
+     */
+    public static SegmentedLog open(Path directory, int segmentBytes) throws IOException {
+        Files.createDirectories(directory);
+        try {
+            StateFile.Content content = StateFile.read(directory.resolve(Manifest.FILE_NAME));
+            // A process that crashed while it replaced the manifest may have left the replacement unsynced.
+            StateFile.syncDirectory(directory);
+            String damage = content.isCopy() ? "the log in %s is a restored copy".formatted(directory) : null;
+            return new SegmentedLog(directory, segmentBytes, Manifest.decode(directory, content.bytes()), damage);
+        } catch (CorruptionException exception) {
+            return new SegmentedLog(
+                    directory, segmentBytes, new Manifest(new byte[0], List.of()), exception.getMessage());
+        }
+    }
+
+    /**
+     * Finds the end of the log, and passes the records from {@code firstSeqno} on to {@code consumer}. They are durable
+     * when it returns. The log ends before a torn or damaged record; only the latter counts as damage.
+     */
+    public void recoverRecords(long firstSeqno, Consumer<byte[]> consumer) throws IOException {
+        List<Segment> segments = manifest.segments();
+        try {
+            for (int index = Math.max(0, manifest.findSegmentIndex(firstSeqno)); index < segments.size(); index++) {
+                recoverSegment(segments.get(index), manifest.getEndSeqno(index), firstSeqno, consumer);
+            }
+        } catch (CorruptionException exception) {
+            damage = exception.getMessage();
+        }
+    }
+
+    private void recoverSegment(Segment segment, long endSeqno, long firstSeqno, Consumer<byte[]> consumer)
+            throws IOException {
+        nextSeqno = segment.firstSeqno;
+        try (SegmentReader reader = new SegmentReader(segment, nextSeqno);
+                FileChannel channel = FileChannel.open(segment.file, StandardOpenOption.WRITE)) {
+            channel.force(false);
+            boolean isLast = endSeqno == Long.MAX_VALUE;
+            long durableEndSeqno = isLast ? reader.readSyncMark() : endSeqno;
+            while (nextSeqno < endSeqno) {
+                byte[] record = nextSeqno < durableEndSeqno ? reader.readRecord() : reader.tryReadRecord();
+                if (record == null) {
+                    // The recovered tail will be reported as durable, so damage to it must be detected from now on.
+                    StateFile.writeFully(channel, segment.encodeSyncMark(nextSeqno), 0);
+                    return;
+                }
+                if (nextSeqno++ >= firstSeqno) {
+                    consumer.accept(record);
+                }
+            }
+        }
+    }
+
+    /** Returns why the recovered log may lack records that were durable. */
+    public Optional<String> getDamage() {
+        return Optional.ofNullable(damage);
+    }
+
+    /** Returns the bytes that {@link #createPortable} or {@link #reset} stored, or none if the manifest was lost. */
+    public byte[] getBase() {
+        return manifest.base().clone();
+    }
+
+    /** Returns the seqno of the first retained record, or 0 if the log was never written. */
+    public long getFirstSeqno() {
+        List<Segment> segments = manifest.segments();
+        return segments.isEmpty() ? 0 : segments.getFirst().firstSeqno;
+    }
+
+    /** Returns the disk space of the retained segments, approximately. */
+    public long getSizeBytes() {
+        return (long) manifest.segments().size() * segmentBytes;
+    }
+
+    /**
+     * Appends a record, which is durable after {@link #sync}. If the log holds {@code seqno}, that record and all later
+     * ones are durably removed first.
+     *
+     * @throws IOException if a write fails. All records since the last {@link #sync} must then be appended again
+     */
+    public void append(long seqno, byte[] record) throws IOException {
+        if (record.length == 0 || record.length > MAX_RECORD_BYTES || (seqno > nextSeqno && getFirstSeqno() != 0)) {
+            throw new IllegalArgumentException(
+                    "cannot append: seqno=%d, nextSeqno=%d, recordBytes=%d".formatted(seqno, nextSeqno, record.length));
+        }
+        try {
+            if (writer == null
+                    || seqno != nextSeqno
+                    || writer.getEndOffset() + Segment.RECORD_HEADER_BYTES + record.length > segmentBytes) {
+                sync();
+                List<Segment> retained = manifest.segments().subList(0, manifest.findSegmentIndex(seqno - 1) + 1);
+                startSegment(manifest.base(), retained, seqno);
+            }
+            Objects.requireNonNull(writer).appendRecord(record);
+            nextSeqno++;
+        } catch (IOException exception) {
+            close();
+            throw exception;
+        }
+    }
+
+    /** Makes all appended records durable. After a failure, they must be appended again. */
+    public void sync() throws IOException {
+        try {
+            if (writer != null) {
+                writer.syncRecords();
+            }
+        } catch (IOException exception) {
+            close();
+            throw exception;
+        }
+    }
+
+    /** Atomically and durably replaces the log by an empty one that continues at {@code firstSeqno}. */
+    public void reset(long firstSeqno, byte[] base) throws IOException {
+        startSegment(base, List.of(), firstSeqno);
+    }
+
+    /**
+     * Removes the oldest segments while the log is larger than {@code retentionBytes}, but no record after
+     * {@code lastRemovableSeqno} and never the last segment. Returns whether it removed any.
+     */
+    public boolean trimPrefix(long lastRemovableSeqno, long retentionBytes) throws IOException {
+        List<Segment> segments = manifest.segments();
+        int removedCount = (int) Math.min(
+                manifest.findSegmentIndex(lastRemovableSeqno + 1), segments.size() - retentionBytes / segmentBytes);
+        if (removedCount <= 0) {
+            return false;
+        }
+        replaceManifest(new Manifest(manifest.base(), segments.subList(removedCount, segments.size())));
+        return true;
+    }
+
+    private void startSegment(byte[] base, List<Segment> retainedSegments, long firstSeqno) throws IOException {
+        close();
+        // After a failure the file does not return to the pool, because the manifest on disk may name it.
+        Segment segment = new Segment(pool.takeFile(), RANDOM.nextInt(), firstSeqno);
+        SegmentWriter segmentWriter = new SegmentWriter(segment, writeBuffer);
+        try {
+            segmentWriter.initializeFile();
+            List<Segment> segments = new ArrayList<>(retainedSegments);
+            segments.add(segment);
+            replaceManifest(new Manifest(base, segments));
+        } catch (IOException exception) {
+            segmentWriter.close();
+            throw exception;
+        }
+        writer = segmentWriter;
+        nextSeqno = firstSeqno;
+    }
+
+    private void replaceManifest(Manifest replacement) throws IOException {
+        StateFile.write(directory.resolve(Manifest.FILE_NAME), replacement.encode());
+        List<Segment> removedSegments = new ArrayList<>(manifest.segments());
+        removedSegments.removeAll(replacement.segments());
+        manifest = replacement;
+        removedSegments.forEach(segment -> pool.releaseFile(segment.file));
+    }
+
+    /**
+     * Returns the durable records from {@code firstSeqno} to {@code lastSeqno}, inclusive. It stops early once they
+     * reach {@code maxBytes}, or where they are no longer retained.
+     *
+     * @throws CorruptionException if a retained record is damaged
+     */
+    public List<byte[]> readRecords(long firstSeqno, long lastSeqno, long maxBytes) throws IOException {
+        Manifest current = manifest;
+        List<byte[]> records = new ArrayList<>();
+        long byteCount = 0;
+        for (int index = current.findSegmentIndex(firstSeqno);
+                index >= 0 && firstSeqno + records.size() <= lastSeqno && byteCount < maxBytes;
+                index++) {
+            Segment segment = current.segments().get(index);
+            long endSeqno = Math.min(lastSeqno, current.getEndSeqno(index) - 1) + 1;
+            try (SegmentReader reader = new SegmentReader(segment, firstSeqno + records.size())) {
+                while (reader.getNextSeqno() < endSeqno && byteCount < maxBytes) {
+                    byte[] record = reader.readRecord();
+                    if (reader.getNextSeqno() > firstSeqno) {
+                        records.add(record);
+                        byteCount += record.length;
+                    }
+                }
+            } catch (IOException exception) {
+                if (manifest.segments().contains(segment)) {
+                    throw exception;
+                }
+                break; // The file was recycled during the read.
+            }
+        }
+        return records;
+    }
+
+    /** Prepares files for the next segments, and deletes excess ones. It is slow, so call it off the writer's thread. */
+    public void adjustSpareFiles() throws IOException {
+        pool.adjustSpareFiles();
+    }
+
+    /** Closes the current segment. Records since the last {@link #sync} may be lost. */
+    @Override
+    public void close() throws IOException {
+        SegmentWriter closingWriter = writer;
+        writer = null;
+        if (closingWriter != null) {
+            closingWriter.close();
+        }
+    }
+}

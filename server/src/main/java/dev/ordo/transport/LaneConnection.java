@@ -1,0 +1,121 @@
+package dev.ordo.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connection of one lane to one peer. An idle end sends empty frames, and a silent connection is closed: after a
+ * partition, a new connection is faster than TCP's retransmission backoff.
+ */
+final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LaneConnection.class);
+    private static final long KEEPALIVE_INTERVAL_MILLIS = 400;
+    private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+    private static final int INITIAL_BATCH_BYTES = 4096;
+    /** A longer message is not copied into the batch. */
+    private static final int MAX_COPIED_MESSAGE_BYTES = 64 << 10;
+
+    private final int peerId;
+    private final Lane lane;
+    private final Channel channel;
+    private final Transport.Receiver receiver;
+    private final TransportCounters counters;
+    /** The frames since the last flush, which become one TLS record and one system call. Sender's thread only. */
+    private @Nullable ByteBuf batch;
+
+    LaneConnection(int peerId, Lane lane, Channel channel, Transport.Receiver receiver, TransportCounters counters) {
+        this.peerId = peerId;
+        this.lane = lane;
+        this.channel = channel;
+        this.receiver = receiver;
+        this.counters = counters;
+    }
+
+    void addHandlers(ChannelPipeline pipeline) {
+        int maxQueuedBytes = lane.getMaxQueuedBytes();
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
+        pipeline.addLast(
+                new IdleStateHandler(SILENCE_TIMEOUT_MILLIS / 2, KEEPALIVE_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
+                Channels.createFrameDecoder(Transport.MAX_MESSAGE_BYTES),
+                this);
+    }
+
+    boolean canSend() {
+        return channel.isActive() && channel.isWritable();
+    }
+
+    /** Queues {@code message}, and returns whether it started a batch, which {@link #flushBatch} must send. */
+    boolean appendMessage(byte[] message) {
+        boolean startsBatch = batch == null;
+        if (batch == null) {
+            batch = channel.alloc().heapBuffer(INITIAL_BATCH_BYTES);
+        }
+        batch.writeInt(message.length);
+        if (message.length <= MAX_COPIED_MESSAGE_BYTES) {
+            batch.writeBytes(message);
+        } else {
+            writeBuffer(Unpooled.wrappedBuffer(batch, Unpooled.wrappedBuffer(message)));
+            batch = channel.alloc().heapBuffer(INITIAL_BATCH_BYTES);
+        }
+        return startsBatch;
+    }
+
+    void flushBatch() {
+        if (batch != null) {
+            writeBuffer(batch);
+            batch = null;
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+    private void writeBuffer(ByteBuf buffer) {
+        counters.sentBytes.add(buffer.readableBytes());
+        counters.flushCount.increment();
+        channel.writeAndFlush(buffer);
+    }
+
+    void close() {
+        Channels.closeChannel(channel);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        counters.receivedBytes.add(Channels.FRAME_HEADER_BYTES + frame.readableBytes());
+        if (frame.isReadable()) {
+            receiver.receiveMessage(peerId, ByteBufUtil.getBytes(frame));
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof IdleStateEvent idleEvent)) {
+            return;
+        }
+        if (idleEvent.state() == IdleState.WRITER_IDLE) {
+            writeBuffer(Unpooled.copyInt(0));
+        } else if (!idleEvent.isFirst()) {
+            // The first event may only mean that this process was paused.
+            LOGGER.debug("Site {} was silent on lane {} for {} ms", peerId, lane, SILENCE_TIMEOUT_MILLIS);
+            close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug("The connection to site {} on lane {} failed: {}", peerId, lane, cause.toString());
+        close();
+    }
+}

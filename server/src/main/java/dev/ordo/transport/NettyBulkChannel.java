@@ -1,0 +1,140 @@
+package dev.ordo.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking view of a Netty channel, with a bounded buffer in each direction. */
+final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implements BulkChannel {
+    private static final int BUFFER_BYTES = 4 << 20;
+    private static final long CLOSE_TIMEOUT_SECONDS = 30;
+
+    private final int peerId;
+    private final Queue<byte[]> receivedMessages = new ArrayDeque<>();
+    private volatile @Nullable Channel channel;
+    private long receivedBytes;
+    private long unsentBytes;
+    private @Nullable String failure;
+
+    NettyBulkChannel(int peerId) {
+        this.peerId = peerId;
+    }
+
+    void addHandlers(ChannelPipeline pipeline) {
+        channel = pipeline.channel();
+        pipeline.addLast(Channels.createFrameDecoder(MAX_MESSAGE_BYTES), this);
+    }
+
+    @Override
+    public int getPeerId() {
+        return peerId;
+    }
+
+    @Override
+    public void send(byte[] message, Duration timeout) throws IOException {
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "messageBytes=%d exceeds maxMessageBytes=%d".formatted(message.length, MAX_MESSAGE_BYTES));
+        }
+        synchronized (this) {
+            waitUntil(() -> failure == null && unsentBytes < BUFFER_BYTES, timeout);
+            unsentBytes += message.length;
+        }
+        getChannel()
+                .writeAndFlush(
+                        Unpooled.wrappedBuffer(Unpooled.copyInt(message.length), Unpooled.wrappedBuffer(message)))
+                .addListener(_ -> releaseSendBuffer(message.length));
+    }
+
+    private synchronized void releaseSendBuffer(int byteCount) {
+        unsentBytes -= byteCount;
+        notifyAll();
+    }
+
+    @Override
+    public synchronized byte[] receive(Duration timeout) throws IOException {
+        waitUntil(() -> !receivedMessages.isEmpty(), timeout);
+        byte[] message = receivedMessages.remove();
+        receivedBytes -= message.length + Channels.FRAME_HEADER_BYTES;
+        getChannel().config().setAutoRead(receivedBytes < BUFFER_BYTES);
+        return message;
+    }
+
+    private void waitUntil(BooleanSupplier condition, Duration timeout) throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (failure != null) {
+                throw new IOException("bulk channel to site %d: %s".formatted(peerId, failure));
+            }
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            if (remainingNanos <= 0) {
+                throw new SocketTimeoutException(
+                        "bulk channel to site %d: no progress in %s".formatted(peerId, timeout));
+            }
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("bulk channel to site %d: interrupted".formatted(peerId));
+            }
+        }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The delayed close is never cancelled.
+    public void close() {
+        recordFailure("closed by this site");
+        Channel connection = getChannel();
+        if (connection.isActive()) {
+            connection.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            connection
+                    .eventLoop()
+                    .schedule(() -> Channels.closeChannel(connection), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    @Override
+    protected synchronized void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        receivedMessages.add(ByteBufUtil.getBytes(frame));
+        receivedBytes += frame.readableBytes() + Channels.FRAME_HEADER_BYTES;
+        context.channel().config().setAutoRead(receivedBytes < BUFFER_BYTES);
+        notifyAll();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        recordFailure("the connection was closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        recordFailure(cause.toString());
+        Channels.closeChannel(context.channel());
+    }
+
+    private synchronized void recordFailure(String description) {
+        if (failure == null) {
+            failure = description;
+        }
+        notifyAll();
+    }
+
+    private Channel getChannel() {
+        return Objects.requireNonNull(channel);
+    }
+}

@@ -1,0 +1,307 @@
+package dev.ordo.transport;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's connections to its peers. Protocol messages are best effort: they are dropped while a connection is down or
+ * its queue is full. Of two sites, the one with the higher id dials, and keeps redialing.
+ *
+ * <p>The latency-critical lanes run on the protocol's own event loop, so that a message crosses no thread between the
+ * socket and the protocol. Catch-up and bulk data run on a background event loop.
+ */
+public final class Transport implements BulkTransport, AutoCloseable {
+    public static final int MAX_MESSAGE_BYTES = 16 << 20;
+    public static final int MAX_SITE_ID = 63;
+    private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
+    private static final Lane[] LANES = Lane.values();
+    private static final Duration REDIAL_DELAY = Duration.ofMillis(100);
+    private static final Duration REFUSED_REDIAL_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
+
+    /** Receives messages: those of {@link Lane#CATCH_UP} on a background thread, the others on the protocol's. */
+    @FunctionalInterface
+    public interface Receiver {
+        void receiveMessage(int peerId, byte[] message);
+    }
+
+    private final int localId;
+    private final EventLoop protocolLoop;
+    private final Receiver receiver;
+    private final ServerSocketChannel listener;
+    private final Connector connector;
+    private final EventLoopGroup backgroundLoops =
+            new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("ordo-bulk", true), NioIoHandler.newFactory());
+    private final ExecutorService connectorThreads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final Semaphore handshakePermits = new Semaphore(MAX_UNAUTHENTICATED_CONNECTIONS);
+    private final TransportCounters counters = new TransportCounters();
+    private final Cache<String, Boolean> recentWarnings = CacheBuilder.newBuilder()
+            .maximumSize(256)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .build();
+    private final Map<Integer, InetSocketAddress> peerAddresses = new ConcurrentHashMap<>();
+    private final Set<Integer> dialedPeerIds = new HashSet<>();
+    private final AtomicReferenceArray<@Nullable LaneConnection> connections =
+            new AtomicReferenceArray<>((MAX_SITE_ID + 1) * LANES.length);
+    /** The connections with a batch to flush. Protocol thread only. */
+    private final List<LaneConnection> unflushedConnections = new ArrayList<>();
+
+    private volatile @Nullable Handler bulkHandler;
+
+    /** Binds {@code listenAddress}. No connection is made or accepted before {@link #start}. */
+    public Transport(
+            int localId,
+            InetSocketAddress listenAddress,
+            PeerSecurity security,
+            EventLoop protocolLoop,
+            Receiver receiver)
+            throws IOException {
+        this.localId = localId;
+        this.protocolLoop = protocolLoop;
+        this.receiver = receiver;
+        connector = new Connector(localId, security, connectorThreads);
+        listener = ServerSocketChannel.open().setOption(StandardSocketOptions.SO_REUSEADDR, true);
+        try {
+            listener.bind(listenAddress, MAX_UNAUTHENTICATED_CONNECTIONS);
+        } catch (IOException exception) {
+            close();
+            throw new IOException("cannot listen for peers on %s: %s".formatted(listenAddress, exception), exception);
+        }
+    }
+
+    /** Starts to accept connections. */
+    public void start() {
+        connectorThreads.execute(this::acceptConnections);
+    }
+
+    /** Adds a peer, or changes where it is dialed. The host is resolved at each attempt. Thread-safe. */
+    public synchronized void putPeer(int peerId, String host, int port) {
+        if (peerId == localId || connectorThreads.isShutdown()) {
+            return;
+        }
+        peerAddresses.put(peerId, InetSocketAddress.createUnresolved(host, port));
+        if (peerId < localId && dialedPeerIds.add(peerId)) {
+            for (Lane lane : LANES) {
+                connectorThreads.execute(() -> maintainConnection(peerId, lane));
+            }
+        }
+    }
+
+    /** Queues {@code message} until {@link #flush}. The array must not be modified afterwards. Protocol thread only. */
+    public void send(int peerId, Lane lane, byte[] message) {
+        LaneConnection connection = connections.get(getConnectionIndex(peerId, lane));
+        if (connection == null || !connection.canSend()) {
+            counters.droppedMessageCount.increment();
+        } else if (connection.appendMessage(message)) {
+            unflushedConnections.add(connection);
+        }
+    }
+
+    /** Sends the queued messages, with one system call for each connection. Protocol thread only. */
+    public void flush() {
+        for (LaneConnection connection : unflushedConnections) {
+            connection.flushBatch();
+        }
+        unflushedConnections.clear();
+    }
+
+    /** Returns whether every lane to the peer is connected. */
+    public boolean isConnected(int peerId) {
+        for (Lane lane : LANES) {
+            if (connections.get(getConnectionIndex(peerId, lane)) == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public TransportCounters getCounters() {
+        return counters;
+    }
+
+    @Override
+    public BulkChannel openChannel(int peerId, Duration timeout) throws IOException {
+        NettyBulkChannel bulkChannel = new NettyBulkChannel(peerId);
+        SocketChannel socket = connector.dialPeer(resolveAddress(peerId), peerId, Preamble.BULK_CHANNEL);
+        channels.add(connector.secureConnection(
+                socket, peerId, true, backgroundLoops.next(), timeout, bulkChannel::addHandlers));
+        return bulkChannel;
+    }
+
+    @Override
+    public void setBulkHandler(Handler handler) {
+        bulkHandler = handler;
+    }
+
+    private InetSocketAddress resolveAddress(int peerId) throws IOException {
+        InetSocketAddress address = peerAddresses.get(peerId);
+        if (address == null) {
+            throw new IOException("the address of site %d is unknown".formatted(peerId));
+        }
+        InetSocketAddress resolvedAddress = new InetSocketAddress(address.getHostString(), address.getPort());
+        if (resolvedAddress.isUnresolved()) {
+            throw new IOException("cannot resolve the host '%s'".formatted(address.getHostString()));
+        }
+        return resolvedAddress;
+    }
+
+    private void maintainConnection(int peerId, Lane lane) {
+        try {
+            while (listener.isOpen()) {
+                Duration delay = REDIAL_DELAY;
+                try {
+                    SocketChannel socket = connector.dialPeer(resolveAddress(peerId), peerId, lane.getChannel());
+                    establishLane(socket, peerId, lane, true).closeFuture().await();
+                } catch (IOException exception) {
+                    if (exception instanceof ProtocolException || exception.getCause() instanceof SSLException) {
+                        delay = REFUSED_REDIAL_DELAY;
+                    }
+                    warnOnce("Cannot connect to site %d: %s".formatted(peerId, exception.getMessage()));
+                }
+                Thread.sleep(delay);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void acceptConnections() {
+        try {
+            while (listener.isOpen()) {
+                handshakePermits.acquire();
+                try {
+                    SocketChannel socket = listener.accept();
+                    connectorThreads.execute(() -> serveConnection(socket));
+                } catch (IOException exception) {
+                    handshakePermits.release();
+                    warnOnce("Cannot accept a peer connection: " + exception);
+                    Thread.sleep(REDIAL_DELAY);
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void serveConnection(SocketChannel socket) {
+        NettyBulkChannel bulkChannel;
+        SocketAddress remoteAddress = socket.socket().getRemoteSocketAddress();
+        try {
+            Preamble preamble = connector.answerPreamble(socket);
+            int peerId = preamble.sourceId();
+            if (preamble.channel() != Preamble.BULK_CHANNEL) {
+                establishLane(socket, peerId, LANES[preamble.channel()], false);
+                return;
+            }
+            bulkChannel = new NettyBulkChannel(peerId);
+            channels.add(connector.secureConnection(
+                    socket,
+                    peerId,
+                    false,
+                    backgroundLoops.next(),
+                    Connector.HANDSHAKE_TIMEOUT,
+                    bulkChannel::addHandlers));
+        } catch (IOException exception) {
+            counters.refusedConnectionCount.increment();
+            String host = remoteAddress instanceof InetSocketAddress address ? address.getHostString() : "a peer";
+            warnOnce("Refused a connection from %s: %s".formatted(host, exception));
+            Channels.closeSocket(socket);
+            return;
+        } finally {
+            handshakePermits.release();
+        }
+        // A platform thread, because handlers call into native code and read files.
+        Thread.ofPlatform().daemon().name("ordo-bulk-handler").start(() -> serveBulkChannel(bulkChannel));
+    }
+
+    private void serveBulkChannel(BulkChannel channel) {
+        try (channel) {
+            Handler handler = bulkHandler;
+            if (handler != null) {
+                handler.serveChannel(channel);
+            }
+        } catch (IOException exception) {
+            LOGGER.debug("The bulk channel from site {} ended: {}", channel.getPeerId(), exception.toString());
+        }
+    }
+
+    private Channel establishLane(SocketChannel socket, int peerId, Lane lane, boolean isDialer) throws IOException {
+        EventLoop eventLoop = lane == Lane.CATCH_UP ? backgroundLoops.next() : protocolLoop;
+        return connector.secureConnection(
+                socket,
+                peerId,
+                isDialer,
+                eventLoop,
+                Connector.HANDSHAKE_TIMEOUT,
+                pipeline -> registerConnection(pipeline, peerId, lane));
+    }
+
+    private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane) {
+        LaneConnection connection = new LaneConnection(peerId, lane, pipeline.channel(), receiver, counters);
+        connection.addHandlers(pipeline);
+        int index = getConnectionIndex(peerId, lane);
+        LaneConnection replacedConnection = connections.getAndSet(index, connection);
+        if (replacedConnection != null) {
+            replacedConnection.close();
+        }
+        pipeline.channel().closeFuture().addListener(_ -> connections.compareAndSet(index, connection, null));
+        channels.add(pipeline.channel());
+        counters.connectionCount.increment();
+    }
+
+    private static int getConnectionIndex(int peerId, Lane lane) {
+        return peerId * LANES.length + lane.getChannel();
+    }
+
+    /** Logs {@code message} at most once a minute. */
+    private void warnOnce(String message) {
+        if (listener.isOpen() && recentWarnings.asMap().putIfAbsent(message, true) == null) {
+            LOGGER.warn("{}", message);
+        }
+    }
+
+    /** Closes all connections. Not from the protocol thread, whose event loop must still run. */
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        synchronized (this) {
+            connectorThreads.shutdownNow();
+        }
+        channels.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
+        backgroundLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}
