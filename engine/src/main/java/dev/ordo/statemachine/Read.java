@@ -1,0 +1,91 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One element of a read set.
+ *
+ * @param key the key, or the inclusive start of a range
+ * @param end the exclusive end of a range; null for the other kinds
+ * @param rowCount the number of rows that the snapshot holds in a range
+ */
+public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) {
+    /** What the transaction observed. The declaration order is part of the message format. */
+    public enum Kind {
+        /** The value of a row. */
+        VALUE,
+        /** That there is no row. */
+        ABSENT,
+        /** That there is a row, but not its value. */
+        PRESENT,
+        /** Its own earlier write. Only replay depends on this. */
+        OWN_WRITE,
+        /** That its own earlier write left a row, but not the value. Only replay depends on this. */
+        OWN_PRESENT,
+        /** All rows of a range. */
+        RANGE,
+        /** Nothing: the transaction claimed the row with SKIP LOCKED, which other sites take into account. */
+        CLAIM
+    }
+
+    private static final Kind[] KINDS = Kind.values();
+
+    static Read ofKey(Kind kind, byte[] key) {
+        return new Read(kind, key, null, 0);
+    }
+
+    /** Returns whether this read depends on the stored row at {@link #key()}. */
+    public boolean isPointRead() {
+        return kind == Kind.VALUE || kind == Kind.ABSENT || kind == Kind.PRESENT;
+    }
+
+    /**
+     * Returns whether state gives this read the result that the snapshot at snapshotSeqno gave. A range is unchanged
+     * exactly if it holds the same number of rows and none of them is newer than the snapshot.
+     */
+    public boolean isUnchanged(StoreReader state, long snapshotSeqno, ReadMode mode) {
+        return switch (kind) {
+            case VALUE -> {
+                VersionedValue row = state.get(key, mode);
+                yield row != null && row.seqno() <= snapshotSeqno;
+            }
+            case ABSENT -> state.get(key, mode) == null;
+            case PRESENT -> state.get(key, mode) != null;
+            case OWN_WRITE, OWN_PRESENT, CLAIM -> true;
+            case RANGE -> isRangeUnchanged(state, snapshotSeqno, mode);
+        };
+    }
+
+    private boolean isRangeUnchanged(StoreReader state, long snapshotSeqno, ReadMode mode) {
+        long currentRowCount = 0;
+        try (Cursor cursor = state.scan(key, end, false, mode)) {
+            while (cursor.next()) {
+                if (cursor.getSeqno() > snapshotSeqno) {
+                    return false;
+                }
+                currentRowCount++;
+            }
+        }
+        return currentRowCount == rowCount;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The order of the constants is fixed.
+    void encode(Encoder encoder) {
+        encoder.writeVarint((long) key.length << 3 | kind.ordinal()).writeRaw(key);
+        if (kind == Kind.RANGE) {
+            encoder.writeBytes(Objects.requireNonNull(end)).writeVarint(rowCount);
+        }
+    }
+
+    static Read decode(Decoder decoder) {
+        int header = decoder.readInt();
+        Kind kind = KINDS[header & 7];
+        byte[] key = decoder.readRaw(header >>> 3);
+        return kind == Kind.RANGE ? new Read(kind, key, decoder.readBytes(), decoder.readVarint()) : ofKey(kind, key);
+    }
+}
