@@ -1,0 +1,243 @@
+package dev.ordo.storage;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of consecutive entries: a skip list for ranges and a hash table for single keys, over the same nodes.
+ * One thread writes; readers take no lock. A key has at most one version per entry, so a hot row's chain is bounded by
+ * the generation's lifetime.
+ */
+final class Generation {
+    private static final int MAX_HEIGHT = 12;
+    private static final int NODE_OVERHEAD_BYTES = 112;
+    private static final int VERSION_OVERHEAD_BYTES = 72;
+    private static final VarHandle NODES = MethodHandles.arrayElementVarHandle(Node[].class);
+
+    /** One version of a row, newest first. A null row is a deletion. */
+    record Version(
+            long seqno,
+            @Nullable VersionedValue row,
+            @Nullable Version older) {}
+
+    /** A key and its versions. */
+    static final class Node {
+        final byte[] key;
+        final long hash;
+        /** The first 16 bytes of the key, which decide most comparisons without loading it. */
+        private final long firstWord;
+
+        private final long secondWord;
+        private final Node[] successors;
+        volatile Version newest;
+
+        private Node(byte[] key, long hash, int height, Version version) {
+            this.key = key;
+            this.hash = hash;
+            this.firstWord = Keys.readWord(key, 0);
+            this.secondWord = Keys.readWord(key, Long.BYTES);
+            this.successors = new Node[height];
+            this.newest = version;
+        }
+
+        @Nullable
+        Node getNext() {
+            return (Node) NODES.getAcquire(successors, 0);
+        }
+
+        /** Returns the newest version at or before {@code seqno}. */
+        @Nullable
+        Version findVersion(long seqno) {
+            Version version = newest;
+            while (version != null && version.seqno() > seqno) {
+                version = version.older();
+            }
+            return version;
+        }
+
+        private boolean isBelow(byte[] otherKey, long otherFirstWord, long otherSecondWord) {
+            if (firstWord != otherFirstWord) {
+                return Long.compareUnsigned(firstWord, otherFirstWord) < 0;
+            }
+            if (secondWord != otherSecondWord) {
+                return Long.compareUnsigned(secondWord, otherSecondWord) < 0;
+            }
+            return Arrays.compareUnsigned(key, otherKey) < 0;
+        }
+    }
+
+    /** This generation holds the entries after this seqno. */
+    final long previousSeqno;
+
+    private final Node head = new Node(new byte[0], 0, MAX_HEIGHT, new Version(0, null, null));
+    private final Node[] predecessors = new Node[MAX_HEIGHT];
+    private volatile Node[] table;
+    /** They hide rows of older generations and of RocksDB. This generation's own rows get point deletions. */
+    private volatile List<RangeDeletion> rangeDeletions = List.of();
+
+    // The remaining fields belong to the writer until it hands the sealed generation over.
+    private int nodeCount;
+    private long sizeBytes;
+    private long lastSeqno = Long.MAX_VALUE;
+
+    Generation(long previousSeqno, int expectedNodeCount) {
+        this.previousSeqno = previousSeqno;
+        this.table = new Node[Integer.highestOneBit(Math.clamp(expectedNodeCount, 16, 1 << 16)) * 4];
+    }
+
+    /** Ends the generation with the entry at {@code seqno}. */
+    void seal(long seqno) {
+        lastSeqno = seqno;
+    }
+
+    /** Returns the last entry's seqno, or {@code Long.MAX_VALUE} before the generation is sealed. */
+    long getLastSeqno() {
+        return lastSeqno;
+    }
+
+    int getNodeCount() {
+        return nodeCount;
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    List<RangeDeletion> getRangeDeletions() {
+        return rangeDeletions;
+    }
+
+    /** Writes {@code row} at {@code seqno}; null deletes. */
+    void put(byte[] key, long hash, long seqno, @Nullable VersionedValue row) {
+        sizeBytes += VERSION_OVERHEAD_BYTES + (row == null ? 0 : row.value().length);
+        Node node = findNode(key, hash);
+        if (node == null) {
+            insertNode(key, hash, new Version(seqno, row, null));
+        } else {
+            addVersion(node, seqno, row);
+        }
+    }
+
+    void deleteRange(RangeDeletion deletion) {
+        for (Node node = findCeiling(deletion.from());
+                node != null && Keys.isBelow(node.key, deletion.to());
+                node = node.getNext()) {
+            addVersion(node, deletion.seqno(), null);
+        }
+        rangeDeletions =
+                Stream.concat(rangeDeletions.stream(), Stream.of(deletion)).toList();
+        sizeBytes += NODE_OVERHEAD_BYTES + deletion.from().length + deletion.to().length;
+    }
+
+    /** Returns whether a range deletion at or before {@code seqno} hides {@code key} in the older layers. */
+    boolean hidesOlderRow(byte[] key, long seqno) {
+        List<RangeDeletion> deletions = rangeDeletions;
+        for (int index = 0; index < deletions.size(); index++) {
+            RangeDeletion deletion = deletions.get(index);
+            if (deletion.seqno() <= seqno && deletion.contains(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Nullable
+    Node findNode(byte[] key, long hash) {
+        Node[] nodes = table;
+        for (int slot = (int) hash & (nodes.length - 1); ; slot = (slot + 1) & (nodes.length - 1)) {
+            Node node = (Node) NODES.getAcquire(nodes, slot);
+            if (node == null || (node.hash == hash && Arrays.equals(node.key, key))) {
+                return node;
+            }
+        }
+    }
+
+    @Nullable
+    Node getFirst() {
+        return head.getNext();
+    }
+
+    /** Returns the first node at or above {@code key}. */
+    @Nullable
+    Node findCeiling(byte[] key) {
+        Node node = findPredecessor(key, null).getNext();
+        // The writer may have linked smaller keys behind the predecessor since the search.
+        while (node != null && Keys.isBelow(node.key, key)) {
+            node = node.getNext();
+        }
+        return node;
+    }
+
+    /** Returns the last node below {@code key}, or the last of all if {@code key} is null. */
+    @SuppressWarnings("ReferenceEquality") // The head is a sentinel.
+    @Nullable
+    Node findLower(byte @Nullable [] key) {
+        Node node = key == null ? findLast() : findPredecessor(key, null);
+        return node == head ? null : node;
+    }
+
+    private Node findLast() {
+        Node node = head;
+        for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
+            for (Node next; (next = (Node) NODES.getAcquire(node.successors, level)) != null; ) {
+                node = next;
+            }
+        }
+        return node;
+    }
+
+    private Node findPredecessor(byte[] key, Node @Nullable [] path) {
+        long firstWord = Keys.readWord(key, 0);
+        long secondWord = Keys.readWord(key, Long.BYTES);
+        Node node = head;
+        for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
+            Node next = (Node) NODES.getAcquire(node.successors, level);
+            while (next != null && next.isBelow(key, firstWord, secondWord)) {
+                node = next;
+                next = (Node) NODES.getAcquire(node.successors, level);
+            }
+            if (path != null) {
+                path[level] = node;
+            }
+        }
+        return node;
+    }
+
+    private static void addVersion(Node node, long seqno, @Nullable VersionedValue row) {
+        Version newest = node.newest;
+        node.newest = new Version(seqno, row, newest.seqno() == seqno ? newest.older() : newest);
+    }
+
+    private void insertNode(byte[] key, long hash, Version version) {
+        // Each level holds a quarter of the level below it.
+        int height = Math.min(1 + Long.numberOfLeadingZeros(hash) / 2, MAX_HEIGHT);
+        Node node = new Node(key, hash, height, version);
+        findPredecessor(key, predecessors);
+        for (int level = 0; level < height; level++) {
+            node.successors[level] = predecessors[level].successors[level];
+            NODES.setRelease(predecessors[level].successors, level, node);
+        }
+        sizeBytes += NODE_OVERHEAD_BYTES + key.length;
+        if (++nodeCount * 2 <= table.length) {
+            addToTable(table, node);
+            return;
+        }
+        Node[] largerTable = new Node[table.length * 4];
+        for (Node existing = getFirst(); existing != null; existing = existing.getNext()) {
+            addToTable(largerTable, existing);
+        }
+        table = largerTable;
+    }
+
+    private static void addToTable(Node[] nodes, Node node) {
+        int slot = (int) node.hash & (nodes.length - 1);
+        while (nodes[slot] != null) {
+            slot = (slot + 1) & (nodes.length - 1);
+        }
+        NODES.setRelease(nodes, slot, node);
+    }
+}

@@ -1,0 +1,206 @@
+package dev.ordo.storage;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Merges the generations and the base snapshot; for equal keys the newest layer wins. It reads no further ahead in
+ * RocksDB than the row that it returns requires, and it owns one reference to its layers.
+ */
+final class MergingCursor implements Cursor {
+    private final Layers layers;
+    private final Generation[] generations;
+    private final byte[] from;
+    private final byte @Nullable [] to;
+    private final boolean reverse;
+    private final long seqno;
+    private final ReadMode mode;
+
+    /** Each generation's next node in the range that has a version at {@code seqno}. */
+    private final Generation.@Nullable Node[] nodes;
+
+    private @Nullable RocksIteratorHandle iterator;
+    /** The iterator's key, or null after its last row in the range. */
+    private byte @Nullable [] baseKey;
+
+    private boolean baseConsumed;
+    private boolean started;
+    private boolean closed;
+    private byte[] key;
+    /** Null while the current row is the iterator's and has not been read. */
+    private @Nullable VersionedValue row;
+
+    MergingCursor(
+            Layers layers,
+            Generation[] generations,
+            byte[] from,
+            byte @Nullable [] to,
+            boolean reverse,
+            long seqno,
+            ReadMode mode) {
+        this.layers = layers;
+        this.generations = generations;
+        this.from = from;
+        this.to = to;
+        this.reverse = reverse;
+        this.seqno = seqno;
+        this.mode = mode;
+        this.nodes = new Generation.Node[generations.length];
+        this.key = from;
+    }
+
+    @Override
+    public boolean next() {
+        if (closed) {
+            throw new AssertionError("next() on a closed cursor: seqno=" + seqno);
+        }
+        if (!started) {
+            start();
+        }
+        while (true) {
+            if (baseConsumed) {
+                baseConsumed = false;
+                Objects.requireNonNull(iterator).advance(reverse);
+                readBaseKey();
+            }
+            int source = findNextSource();
+            if (source < 0) {
+                return false;
+            }
+            if (consumeKey(source)) {
+                return true;
+            }
+        }
+    }
+
+    private void start() {
+        started = true;
+        if (!Keys.isBelow(from, to)) {
+            return;
+        }
+        for (int index = 0; index < generations.length; index++) {
+            Generation generation = generations[index];
+            nodes[index] = skipToVisible(index, reverse ? generation.findLower(to) : generation.findCeiling(from));
+        }
+        iterator = layers.base.acquireIterator(to, mode);
+        iterator.seek(from, to, reverse);
+        readBaseKey();
+    }
+
+    private void readBaseKey() {
+        RocksIteratorHandle current = Objects.requireNonNull(iterator);
+        try {
+            byte[] next = current.readKey();
+            baseKey = next != null && reverse && Keys.isBelow(next, from) ? null : next;
+        } catch (RocksDBException e) {
+            // A failed iterator is not reused.
+            current.close();
+            iterator = null;
+            throw layers.base.translateFailure(e);
+        }
+    }
+
+    /** Returns the newest layer with the next key: a generation's index, their count for the base, or -1 for none. */
+    private int findNextSource() {
+        byte[] nextKey = baseKey;
+        int source = nextKey == null ? -1 : generations.length;
+        for (int index = nodes.length - 1; index >= 0; index--) {
+            Generation.Node node = nodes[index];
+            if (node != null && (nextKey == null || !precedes(nextKey, node.key))) {
+                nextKey = node.key;
+                source = index;
+            }
+        }
+        return source;
+    }
+
+    /** Moves every layer past the key of {@code source}, and returns whether that key has a row. */
+    private boolean consumeKey(int source) {
+        if (source == generations.length) {
+            key = Objects.requireNonNull(baseKey);
+            row = null;
+            baseConsumed = true;
+            return !isHiddenAbove(source);
+        }
+        Generation.Node winner = Objects.requireNonNull(nodes[source]);
+        key = winner.key;
+        row = Objects.requireNonNull(winner.findVersion(seqno)).row();
+        for (int index = source; index < nodes.length; index++) {
+            Generation.Node node = nodes[index];
+            if (node != null && Arrays.equals(node.key, key)) {
+                nodes[index] = skipToVisible(index, getFollowing(index, node));
+            }
+        }
+        baseConsumed = Arrays.equals(baseKey, key);
+        return row != null && !isHiddenAbove(source);
+    }
+
+    private boolean isHiddenAbove(int source) {
+        for (int index = 0; index < source; index++) {
+            if (generations[index].hidesOlderRow(key, seqno)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Generation.@Nullable Node skipToVisible(int index, Generation.@Nullable Node first) {
+        for (Generation.Node node = first; node != null; node = getFollowing(index, node)) {
+            if (reverse ? Keys.isBelow(node.key, from) : !Keys.isBelow(node.key, to)) {
+                return null;
+            }
+            if (node.findVersion(seqno) != null) {
+                return node;
+            }
+        }
+        return null;
+    }
+
+    private Generation.@Nullable Node getFollowing(int index, Generation.Node node) {
+        return reverse ? generations[index].findLower(node.key) : node.getNext();
+    }
+
+    private boolean precedes(byte[] first, byte[] second) {
+        return reverse ? Keys.isBelow(second, first) : Keys.isBelow(first, second);
+    }
+
+    @Override
+    public byte[] getKey() {
+        return key;
+    }
+
+    @Override
+    public byte[] getValue() {
+        return getRow().value();
+    }
+
+    @Override
+    public long getSeqno() {
+        return getRow().seqno();
+    }
+
+    private VersionedValue getRow() {
+        if (row == null) {
+            if (iterator == null || baseKey == null) {
+                throw new AssertionError("the cursor is not on a row: seqno=" + seqno);
+            }
+            row = iterator.readRow();
+        }
+        return row;
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        if (iterator != null) {
+            layers.base.releaseIterator(iterator, mode);
+            iterator = null;
+        }
+        layers.release();
+    }
+}

@@ -1,0 +1,195 @@
+package dev.ordo.storage;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes into the newest generation and publishes snapshots. Only {@link #publish()} changes the layers: it seals a
+ * generation that is old or large enough, and drops those that RocksDB has taken over.
+ */
+final class OverlayWriter implements StoreWriter {
+    /** Generations kept for range checks: about as long as the slowest commit takes. */
+    private static final int HISTORY_GENERATION_COUNT = 8;
+    /** A range check gives up after this many older writes. */
+    private static final int MAX_RANGE_CHECK_NODE_COUNT = 256;
+
+    private static final long BACKPRESSURE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final StoreOptions options;
+    private final long generationIntervalNanos;
+    private final long maxGenerationBytes;
+    private final RecentWrites recentWrites;
+    private final WriteBehind writeBehind;
+    private final LayerReclaimer reclaimer;
+    /** The latest generations, newest first. */
+    private final Deque<Generation> history = new ArrayDeque<>();
+
+    private Generation active;
+    private long activeStartNanos = System.nanoTime();
+    private Layers layers;
+    private long entrySeqno;
+    private boolean entryOpen;
+    private volatile LayeredSnapshot published;
+
+    OverlayWriter(StoreOptions options, RecentWrites recentWrites, WriteBehind writeBehind, LayerReclaimer reclaimer) {
+        this.options = options;
+        this.generationIntervalNanos = options.generationInterval().toNanos();
+        this.maxGenerationBytes = options.overlayBytes() / 16;
+        this.recentWrites = recentWrites;
+        this.writeBehind = writeBehind;
+        this.reclaimer = reclaimer;
+        BaseSnapshot base = writeBehind.getLatestBase();
+        this.entrySeqno = base.seqno;
+        this.active = new Generation(entrySeqno, 0);
+        history.addFirst(active);
+        this.layers = new Layers(new Generation[] {active}, base, recentWrites);
+        this.published = new LayeredSnapshot(layers, entrySeqno);
+    }
+
+    LayeredSnapshot getPublished() {
+        return published;
+    }
+
+    @Override
+    public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+        return layers.get(key, Long.MAX_VALUE, mode, true);
+    }
+
+    @Override
+    public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+        return layers.scan(from, to, reverse, Long.MAX_VALUE, mode);
+    }
+
+    @Override
+    public void beginEntry(long seqno) {
+        if (seqno <= entrySeqno) {
+            throw new AssertionError("seqno=%d does not exceed entrySeqno=%d".formatted(seqno, entrySeqno));
+        }
+        entrySeqno = seqno;
+        entryOpen = true;
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        write(key, new VersionedValue(value, entrySeqno));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        write(key, null);
+    }
+
+    private void write(byte[] key, @Nullable VersionedValue row) {
+        checkEntryOpen();
+        long hash = Keys.computeHash(key);
+        recentWrites.recordWrite(hash, entrySeqno);
+        active.put(key, hash, entrySeqno, row);
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+        checkEntryOpen();
+        if (Keys.isBelow(from, to)) {
+            RangeDeletion deletion = new RangeDeletion(from, to, entrySeqno);
+            recentWrites.recordRangeDeletion(deletion);
+            active.deleteRange(deletion);
+        }
+    }
+
+    private void checkEntryOpen() {
+        if (!entryOpen) {
+            throw new AssertionError("write without beginEntry: publishedSeqno=" + entrySeqno);
+        }
+    }
+
+    @Override
+    public void publish() {
+        writeBehind.checkHealthy();
+        entryOpen = false;
+        Layers previous = layers;
+        long nowNanos = System.nanoTime();
+        boolean sealing = entrySeqno > active.previousSeqno
+                && (nowNanos - activeStartNanos >= generationIntervalNanos
+                        || active.getSizeBytes() >= maxGenerationBytes);
+        if (sealing) {
+            sealActive();
+            activeStartNanos = nowNanos;
+        }
+        BaseSnapshot base = writeBehind.getLatestBase();
+        if (sealing || base.seqno != previous.base.seqno) {
+            layers = new Layers(selectGenerations(previous, sealing, base), base, recentWrites);
+        }
+        published = new LayeredSnapshot(layers, entrySeqno);
+        if (previous.base.seqno != base.seqno || sealing) {
+            reclaimer.retire(previous, base.seqno);
+        }
+        while (writeBehind.getSealedBytes() > 2 * options.overlayBytes()) {
+            writeBehind.checkHealthy();
+            LockSupport.parkNanos(BACKPRESSURE_POLL_NANOS);
+        }
+    }
+
+    private void sealActive() {
+        active.seal(entrySeqno);
+        writeBehind.submit(active);
+        active = new Generation(entrySeqno, active.getNodeCount());
+        history.addFirst(active);
+        long historyBytes = history.stream().mapToLong(Generation::getSizeBytes).sum();
+        while (history.size() > HISTORY_GENERATION_COUNT || historyBytes > options.overlayBytes() / 2) {
+            historyBytes -= history.removeLast().getSizeBytes();
+        }
+    }
+
+    private Generation[] selectGenerations(Layers previous, boolean addActive, BaseSnapshot base) {
+        Generation[] existing = previous.getPinnedGenerations();
+        Generation[] selected = new Generation[existing.length + 1];
+        int count = 0;
+        if (addActive) {
+            selected[count++] = active;
+        }
+        for (Generation generation : existing) {
+            if (generation.getLastSeqno() > base.seqno) {
+                selected[count++] = generation;
+            }
+        }
+        return Arrays.copyOf(selected, count);
+    }
+
+    @Override
+    public boolean mayHaveChanged(byte[] key, long seqno) {
+        return recentWrites.mayHaveChanged(key, Keys.computeHash(key), seqno);
+    }
+
+    @Override
+    public boolean mayHaveChanged(byte[] from, byte @Nullable [] to, long seqno) {
+        if (recentWrites.mayHaveDeletedRange(from, to, seqno)) {
+            return true;
+        }
+        int remainingNodeCount = MAX_RANGE_CHECK_NODE_COUNT;
+        for (Generation generation : history) {
+            for (Generation.Node node = generation.findCeiling(from);
+                    node != null && Keys.isBelow(node.key, to);
+                    node = node.getNext()) {
+                if (node.newest.seqno() > seqno || --remainingNodeCount == 0) {
+                    return true;
+                }
+            }
+            if (generation.previousSeqno <= seqno) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Hands the published writes over and gives up the layers. An entry that was not published is dropped. */
+    void close() {
+        if (!entryOpen && entrySeqno > active.previousSeqno) {
+            sealActive();
+        }
+        reclaimer.retire(layers, layers.base.seqno);
+    }
+}

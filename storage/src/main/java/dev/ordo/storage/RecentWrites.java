@@ -1,0 +1,74 @@
+package dev.ordo.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upper bound on each key's last write, in constant memory: one seqno per hash bucket, and the latest range
+ * deletions. One thread writes. A reader sees at least the writes up to the snapshot that it holds.
+ */
+final class RecentWrites {
+    private static final int MAX_RANGE_DELETION_COUNT = 32;
+
+    /** The deletions are in seqno order. Nothing is known about deletions up to {@code forgottenSeqno}. */
+    private record RangeDeletions(long forgottenSeqno, long newestSeqno, List<RangeDeletion> deletions) {}
+
+    private final AtomicLongArray lastWriteSeqnos;
+    private volatile RangeDeletions rangeDeletions;
+
+    RecentWrites(int bucketCount, long initialSeqno) {
+        lastWriteSeqnos = new AtomicLongArray(Integer.highestOneBit(bucketCount));
+        rangeDeletions = new RangeDeletions(initialSeqno, initialSeqno, List.of());
+    }
+
+    void recordWrite(long hash, long seqno) {
+        lastWriteSeqnos.setRelease(getBucket(hash), seqno);
+    }
+
+    void recordRangeDeletion(RangeDeletion deletion) {
+        RangeDeletions previous = rangeDeletions;
+        List<RangeDeletion> deletions = new ArrayList<>(previous.deletions());
+        deletions.add(deletion);
+        long forgottenSeqno = deletions.size() > MAX_RANGE_DELETION_COUNT
+                ? deletions.removeFirst().seqno()
+                : previous.forgottenSeqno();
+        rangeDeletions = new RangeDeletions(forgottenSeqno, deletion.seqno(), deletions);
+    }
+
+    /** False proves that no entry after {@code seqno} wrote or deleted {@code key}. */
+    boolean mayHaveChanged(byte[] key, long hash, long seqno) {
+        if (lastWriteSeqnos.getAcquire(getBucket(hash)) > seqno) {
+            return true;
+        }
+        RangeDeletions known = rangeDeletions;
+        if (known.newestSeqno() <= seqno) {
+            return false;
+        }
+        for (RangeDeletion deletion : known.deletions()) {
+            if (deletion.seqno() > seqno && deletion.contains(key)) {
+                return true;
+            }
+        }
+        return known.forgottenSeqno() > seqno;
+    }
+
+    /** False proves that no range deletion after {@code seqno} overlapped {@code [from, to)}. */
+    boolean mayHaveDeletedRange(byte[] from, byte @Nullable [] to, long seqno) {
+        RangeDeletions known = rangeDeletions;
+        if (known.newestSeqno() <= seqno) {
+            return false;
+        }
+        for (RangeDeletion deletion : known.deletions()) {
+            if (deletion.seqno() > seqno && deletion.overlaps(from, to)) {
+                return true;
+            }
+        }
+        return known.forgottenSeqno() > seqno;
+    }
+
+    private int getBucket(long hash) {
+        return (int) hash & (lastWriteSeqnos.length() - 1);
+    }
+}

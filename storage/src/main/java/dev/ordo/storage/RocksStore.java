@@ -1,0 +1,145 @@
+package dev.ordo.storage;
+
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The persistent store: a multi-version overlay in memory, with RocksDB written behind it by one thread.
+ *
+ * <p>Rows move towards the disk as the writer publishes, so the flushed seqno advances only while entries arrive.
+ */
+public final class RocksStore implements Store {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+    private static final long CLOSE_TIMEOUT_SECONDS = 10;
+    private static final int CACHE_BYTES_PER_WRITE_BUCKET = 64;
+
+    private final Path directory;
+    private final StoreOptions options;
+    private final BaseSnapshot.Context context;
+    private final WriteBehind writeBehind;
+    private final OverlayWriter writer;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private RocksStore(Path directory, StoreOptions options) {
+        this.directory = directory;
+        this.options = options;
+        RocksDatabase database = new RocksDatabase(directory, options, RocksDatabase.Access.READ_WRITE);
+        long seqno = database.readFlushedSeqno();
+        RecentWrites recentWrites =
+                new RecentWrites(Math.clamp(options.rowCacheBytes() / CACHE_BYTES_PER_WRITE_BUCKET, 1, 1 << 24), seqno);
+        this.context = new BaseSnapshot.Context(
+                database, new RowCache(options.rowCacheBytes(), recentWrites), new LongAdder(), new LongAdder());
+        LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes());
+        this.writeBehind = new WriteBehind(context, options, reclaimer, seqno);
+        this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
+        writeBehind.start();
+    }
+
+    /** Opens the store in {@code directory}, or creates an empty one at seqno 0. */
+    public static RocksStore open(Path directory, StoreOptions options) {
+        return new RocksStore(directory, options);
+    }
+
+    @Override
+    public Snapshot acquireSnapshot() {
+        return acquireLayeredSnapshot();
+    }
+
+    private LayeredSnapshot acquireLayeredSnapshot() {
+        while (true) {
+            LayeredSnapshot snapshot = writer.getPublished();
+            if (closed.get()) {
+                throw new StorageException("the store in directory=%s is closed".formatted(directory));
+            }
+            if (snapshot.layers().tryRetain()) {
+                return snapshot;
+            }
+        }
+    }
+
+    @Override
+    public long getPublishedSeqno() {
+        return writer.getPublished().seqno();
+    }
+
+    @Override
+    public StoreWriter getWriter() {
+        return writer;
+    }
+
+    @Override
+    public void prefetch(byte[] key) {
+        try (LayeredSnapshot snapshot = acquireLayeredSnapshot()) {
+            // Bypasses the overlay: its copy may be gone when the writer reads, whereas a cached row is kept current.
+            snapshot.layers().base.prefetch(key);
+        }
+    }
+
+    @Override
+    public void advanceDurableLogSeqno(long seqno) {
+        writeBehind.advanceDurableLogSeqno(seqno);
+    }
+
+    @Override
+    public long getFlushedSeqno() {
+        return writeBehind.getFlushedSeqno();
+    }
+
+    @Override
+    public double getWritePressure() {
+        long limitBytes = options.overlayBytes();
+        return Math.max(
+                writeBehind.getCompactionPressure(),
+                RocksDatabase.interpolate(writeBehind.getSealedBytes(), limitBytes / 2, limitBytes));
+    }
+
+    /**
+     * Creates a consistent copy of the store in the new {@code checkpointDirectory}, from hard links if it is on the
+     * same file system. The copy lacks the last one or two generations. It does not pause the writer.
+     *
+     * @return the seqno of the copy
+     */
+    public long createCheckpoint(Path checkpointDirectory) {
+        Snapshot keepOpen = acquireSnapshot();
+        try {
+            context.database().createCheckpoint(checkpointDirectory);
+        } finally {
+            keepOpen.close();
+        }
+        return StoreFiles.readSeqno(checkpointDirectory);
+    }
+
+    public StoreStatistics getStatistics() {
+        try (Snapshot snapshot = acquireSnapshot()) {
+            RocksDatabase database = context.database();
+            return new StoreStatistics(
+                    snapshot.getSeqno(),
+                    getFlushedSeqno(),
+                    writeBehind.getSealedBytes(),
+                    context.rowCache().getSizeBytes(),
+                    database.readProperty("rocksdb.live-sst-files-size"),
+                    database.readProperty("rocksdb.block-cache-usage")
+                            + database.readProperty("rocksdb.size-all-mem-tables")
+                            + database.readProperty("rocksdb.estimate-table-readers-mem"),
+                    database.readPendingCompactionBytes(),
+                    context.getCount().sum(),
+                    context.wouldBlockCount().sum(),
+                    getWritePressure());
+        }
+    }
+
+    /** Flushes the published state, as far as the durable log reaches, and closes RocksDB. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        writer.close();
+        if (!writeBehind.stop(CLOSE_TIMEOUT_SECONDS)) {
+            LOG.warn("The store in directory={} stays open until its remaining snapshots are closed", directory);
+        }
+    }
+}

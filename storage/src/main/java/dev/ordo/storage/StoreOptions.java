@@ -1,0 +1,36 @@
+package dev.ordo.storage;
+
+import java.time.Duration;
+
+/**
+ * The local settings of a {@link RocksStore}. None of them affects a result.
+ *
+ * @param blockCacheBytes the native cache of uncompressed blocks
+ * @param rowCacheBytes the heap cache of single rows
+ * @param overlayBytes the heap for rows not yet in RocksDB. The write pressure reaches 1 at this size, and the writer
+ *     blocks at twice this size. Old snapshots may pin as much again before they expire
+ * @param backgroundBytesPerSecond the limit on flush and compaction writes, which keeps log fsyncs fast
+ * @param generationInterval how long the overlay collects rows for one RocksDB write
+ * @param flushInterval the longest time between flushes, which bounds the log that a restart applies again
+ */
+public record StoreOptions(
+        long blockCacheBytes,
+        long rowCacheBytes,
+        long overlayBytes,
+        long backgroundBytesPerSecond,
+        Duration generationInterval,
+        Duration flushInterval) {
+    private static final long MIB = 1 << 20;
+
+    /** Returns the defaults for a block cache of {@code blockCacheBytes}; the heap budgets follow the maximum heap. */
+    public static StoreOptions createDefault(long blockCacheBytes) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new StoreOptions(
+                blockCacheBytes,
+                Math.min(heapBytes / 16, 128 * MIB),
+                Math.min(heapBytes / 8, 512 * MIB),
+                200 * MIB,
+                Duration.ofMillis(100),
+                Duration.ofSeconds(30));
+    }
+}

@@ -1,0 +1,22 @@
+package dev.ordo.storage;
+
+/**
+ * A {@link RocksStore}'s gauges and counters.
+ *
+ * @param overlayBytes the heap used by rows that are not yet in RocksDB
+ * @param diskBytes the size of the live table files
+ * @param nativeMemoryBytes the block cache, RocksDB's write buffers, and table indexes and filters
+ * @param rocksGetCount point reads that neither the overlay nor the row cache answered
+ * @param wouldBlockCount non-blocking reads that were refused
+ */
+public record StoreStatistics(
+        long publishedSeqno,
+        long flushedSeqno,
+        long overlayBytes,
+        long rowCacheBytes,
+        long diskBytes,
+        long nativeMemoryBytes,
+        long pendingCompactionBytes,
+        long rocksGetCount,
+        long wouldBlockCount,
+        double writePressure) {}

@@ -1,0 +1,167 @@
+package dev.ordo.storage;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The thread that writes sealed generations to RocksDB, once the log holds their entries durably. */
+final class WriteBehind implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteBehind.class);
+    private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CLOSING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private final BaseSnapshot.Context context;
+    private final StoreOptions options;
+    private final LayerReclaimer reclaimer;
+    private final Thread thread;
+    private final Queue<Generation> sealed = new ConcurrentLinkedQueue<>();
+    private final AtomicLong sealedBytes = new AtomicLong();
+    private final AtomicLong durableLogSeqno;
+    private final CompletableFuture<Boolean> finalFlush = new CompletableFuture<>();
+
+    private volatile BaseSnapshot latestBase;
+    private volatile long flushedSeqno;
+    private volatile double compactionPressure;
+    private volatile boolean stopping;
+    private volatile @Nullable Throwable failure;
+    private long lastFlushNanos = System.nanoTime();
+
+    WriteBehind(BaseSnapshot.Context context, StoreOptions options, LayerReclaimer reclaimer, long initialSeqno) {
+        this.context = context;
+        this.options = options;
+        this.reclaimer = reclaimer;
+        this.durableLogSeqno = new AtomicLong(initialSeqno);
+        this.flushedSeqno = initialSeqno;
+        this.latestBase = new BaseSnapshot(context, initialSeqno);
+        reclaimer.addBase(latestBase);
+        this.thread = Thread.ofPlatform().name("ordo-write-behind").daemon().unstarted(this);
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void submit(Generation generation) {
+        sealedBytes.addAndGet(generation.getSizeBytes());
+        sealed.add(generation);
+        LockSupport.unpark(thread);
+    }
+
+    void advanceDurableLogSeqno(long seqno) {
+        long previous = durableLogSeqno.getAndAccumulate(seqno, Math::max);
+        Generation oldest = sealed.peek();
+        if (oldest != null && previous < oldest.getLastSeqno() && oldest.getLastSeqno() <= seqno) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    BaseSnapshot getLatestBase() {
+        return latestBase;
+    }
+
+    long getSealedBytes() {
+        return sealedBytes.get();
+    }
+
+    long getFlushedSeqno() {
+        return flushedSeqno;
+    }
+
+    double getCompactionPressure() {
+        return compactionPressure;
+    }
+
+    void checkHealthy() {
+        Throwable cause = failure;
+        if (cause != null) {
+            throw new StorageException("the store has failed", cause);
+        }
+    }
+
+    /**
+     * Writes and flushes what the log permits. The thread then closes the database as soon as the last snapshot is
+     * closed; this method waits for that up to {@code timeoutSeconds}, and returns whether it happened.
+     */
+    boolean stop(long timeoutSeconds) {
+        stopping = true;
+        LockSupport.unpark(thread);
+        finalFlush.join();
+        Uninterruptibles.joinUninterruptibly(thread, timeoutSeconds, TimeUnit.SECONDS);
+        return !thread.isAlive();
+    }
+
+    @Override
+    public void run() {
+        try {
+            while (!stopping) {
+                writeDurableGenerations();
+                maintain();
+                LockSupport.parkNanos(IDLE_NANOS);
+            }
+            writeDurableGenerations();
+            context.database().flush(true);
+            flushedSeqno = context.database().readFlushedSeqno();
+        } catch (RuntimeException | Error e) {
+            failure = e;
+            LOG.error("The store has failed", e);
+        }
+        finalFlush.complete(true);
+        while (!stopping) {
+            LockSupport.parkNanos(IDLE_NANOS);
+        }
+        reclaimer.retireAllBases();
+        while (reclaimer.reclaim()) {
+            LockSupport.parkNanos(CLOSING_POLL_NANOS);
+        }
+        context.database().close();
+    }
+
+    private void writeDurableGenerations() {
+        for (Generation generation;
+                (generation = sealed.peek()) != null && generation.getLastSeqno() <= durableLogSeqno.get(); ) {
+            context.database().write(generation);
+            refreshRowCache(generation);
+            BaseSnapshot base = new BaseSnapshot(context, generation.getLastSeqno());
+            reclaimer.addBase(base);
+            latestBase = base;
+            sealed.remove();
+            sealedBytes.addAndGet(-generation.getSizeBytes());
+            if (!sealed.isEmpty()) {
+                maintain();
+            }
+        }
+    }
+
+    /** Keeps cached rows cached after they leave the overlay. */
+    private void refreshRowCache(Generation generation) {
+        RowCache rowCache = context.rowCache();
+        for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
+            if (rowCache.containsAnyVersion(node.key, node.hash)) {
+                rowCache.put(node.key, node.hash, node.newest.row(), generation.getLastSeqno());
+            }
+        }
+    }
+
+    private void maintain() {
+        reclaimer.reclaim();
+        RocksDatabase database = context.database();
+        compactionPressure = database.readCompactionPressure();
+        long nowNanos = System.nanoTime();
+        long seqno = database.readFlushedSeqno();
+        if (seqno != flushedSeqno) {
+            flushedSeqno = seqno;
+            lastFlushNanos = nowNanos;
+        } else if (seqno < latestBase.seqno
+                && nowNanos - lastFlushNanos > options.flushInterval().toNanos()) {
+            database.flush(false);
+            lastFlushNanos = nowNanos;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.ordo.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.primitives.Longs;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStoreTest {
+    private static final int ACCOUNT_COUNT = 200;
+
+    @TempDir
+    Path directory;
+
+    private RocksStore openStore(String name, Duration generationInterval) {
+        return RocksStore.open(
+                directory.resolve(name),
+                new StoreOptions(8 << 20, 16 << 10, 1 << 20, 1 << 30, generationInterval, Duration.ofMillis(20)));
+    }
+
+    private static void writeEntry(Store store, long seqno, byte[] value) {
+        store.getWriter().beginEntry(seqno);
+        store.getWriter().put(Longs.toByteArray(seqno), value);
+        store.getWriter().publish();
+    }
+
+    @Test
+    void neverStoresEntriesPastTheDurableLog() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            for (long seqno = 1; seqno <= 10; seqno++) {
+                writeEntry(store, seqno, new byte[1]);
+            }
+            store.advanceDurableLogSeqno(6);
+            await().until(() -> store.getFlushedSeqno() == 6);
+            assertThat(store.createCheckpoint(directory.resolve("checkpoint"))).isEqualTo(6);
+        }
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            assertThat(store.getPublishedSeqno()).isEqualTo(6);
+            assertThat(store.getWriter().get(Longs.toByteArray(6), ReadMode.BLOCKING))
+                    .isNotNull();
+            assertThat(store.getWriter().get(Longs.toByteArray(7), ReadMode.BLOCKING))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void refusesNonBlockingDiskReadsUntilPrefetched() {
+        byte[] key = Longs.toByteArray(1);
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            writeEntry(store, 1, new byte[] {42});
+            store.advanceDurableLogSeqno(1);
+        }
+        try (RocksStore store = openStore("store", Duration.ZERO);
+                Snapshot snapshot = store.acquireSnapshot()) {
+            assertThatThrownBy(() -> snapshot.get(key, ReadMode.NON_BLOCKING)).isInstanceOf(WouldBlockException.class);
+            try (Cursor cursor = snapshot.scan(key, null, false, ReadMode.NON_BLOCKING)) {
+                assertThatThrownBy(cursor::next).isInstanceOf(WouldBlockException.class);
+            }
+            store.prefetch(key);
+            long getCount = store.getStatistics().rocksGetCount();
+            assertThat(store.getWriter().get(key, ReadMode.NON_BLOCKING).value())
+                    .containsExactly(42);
+            assertThat(store.getStatistics().rocksGetCount()).isEqualTo(getCount);
+        }
+    }
+
+    @Test
+    void writePressureFollowsUnwrittenBytes() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            assertThat(store.getWritePressure()).isZero();
+            writeEntry(store, 1, new byte[1 << 20]);
+            assertThat(store.getWritePressure()).isEqualTo(1);
+            store.advanceDurableLogSeqno(1);
+            await().until(() -> store.getWritePressure() == 0);
+        }
+    }
+
+    @Test
+    void expiresOnlyTheOldestSnapshotsWhenTheyPinTooMuchMemory() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            store.advanceDurableLogSeqno(Long.MAX_VALUE);
+            List<Snapshot> snapshots = new ArrayList<>();
+            for (long seqno = 1; seqno <= 100; seqno++) {
+                writeEntry(store, seqno, new byte[100 << 10]);
+                snapshots.add(store.acquireSnapshot());
+            }
+            byte[] key = Longs.toByteArray(1);
+            await().untilAsserted(() -> assertThatThrownBy(
+                            () -> snapshots.getFirst().get(key, ReadMode.BLOCKING))
+                    .isInstanceOf(SnapshotExpiredException.class));
+            assertThat(snapshots.get(98).get(key, ReadMode.BLOCKING)).isNotNull();
+            snapshots.forEach(Snapshot::close);
+        }
+    }
+
+    @Test
+    void concurrentSnapshotsAndCheckpointsSeeWholeEntries() throws Exception {
+        AtomicBoolean stopped = new AtomicBoolean();
+        try (RocksStore store = openStore("store", Duration.ofMillis(1));
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            List<Future<?>> tasks = new ArrayList<>();
+            tasks.add(executor.submit(() -> transferUntilStopped(store, stopped)));
+            for (int reader = 0; reader < 3; reader++) {
+                tasks.add(executor.submit(() -> {
+                    while (!stopped.get()) {
+                        checkBalancesSumToZero(store);
+                    }
+                }));
+            }
+            try {
+                for (int index = 1; index <= 8; index++) {
+                    long minSeqno = index * 2000L;
+                    await().atMost(Duration.ofMinutes(2)).until(() -> store.getFlushedSeqno() > minSeqno);
+                    long seqno = store.createCheckpoint(directory.resolve("checkpoint" + index));
+                    try (RocksStore copy = openStore("checkpoint" + index, Duration.ZERO)) {
+                        assertThat(copy.getPublishedSeqno()).isEqualTo(seqno).isGreaterThan(minSeqno);
+                        checkBalancesSumToZero(copy);
+                    }
+                }
+            } finally {
+                stopped.set(true);
+            }
+            for (Future<?> task : tasks) {
+                task.get();
+            }
+        }
+    }
+
+    private static void transferUntilStopped(Store store, AtomicBoolean stopped) {
+        Random random = new Random(1);
+        StoreWriter writer = store.getWriter();
+        for (long seqno = 1; !stopped.get(); seqno++) {
+            writer.beginEntry(seqno);
+            for (int amount : new int[] {1, -1}) {
+                byte[] key = Longs.toByteArray(random.nextInt(ACCOUNT_COUNT));
+                long balance = readBalance(writer, key) + amount;
+                if (balance == 0) {
+                    writer.delete(key);
+                } else {
+                    writer.put(key, Longs.toByteArray(balance));
+                }
+            }
+            writer.publish();
+            store.advanceDurableLogSeqno(seqno);
+        }
+    }
+
+    private static void checkBalancesSumToZero(Store store) {
+        try (Snapshot snapshot = store.acquireSnapshot();
+                Cursor cursor =
+                        snapshot.scan(new byte[0], Longs.toByteArray(ACCOUNT_COUNT), false, ReadMode.BLOCKING)) {
+            long scannedSum = 0;
+            while (cursor.next()) {
+                scannedSum += Longs.fromByteArray(cursor.getValue());
+            }
+            long lookedUpSum = 0;
+            for (int account = 0; account < ACCOUNT_COUNT; account++) {
+                lookedUpSum += readBalance(snapshot, Longs.toByteArray(account));
+            }
+            assertThat(scannedSum).isZero();
+            assertThat(lookedUpSum).isZero();
+        } catch (SnapshotExpiredException e) {
+            // A descheduled reader may lose its snapshot under this test's small memory budget; it saw no wrong row.
+        }
+    }
+
+    private static long readBalance(StoreReader reader, byte[] key) {
+        VersionedValue row = reader.get(key, ReadMode.BLOCKING);
+        return row == null ? 0 : Longs.fromByteArray(row.value());
+    }
+}
