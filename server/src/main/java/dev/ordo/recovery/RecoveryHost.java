@@ -1,0 +1,27 @@
+package dev.ordo.recovery;
+
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.OrderState;
+import java.util.Set;
+
+/** What recovery needs from the running site. Any thread may call these methods, and none of them blocks. */
+public interface RecoveryHost {
+    /** Returns a recent status. */
+    BroadcastStatus getBroadcastStatus();
+
+    /** Calls {@link dev.ordo.broadcast.Broadcast#beginStateTransfer} on the broadcast's thread. */
+    void beginStateTransfer(OrderState checkpoint);
+
+    /** Calls {@link dev.ordo.broadcast.Broadcast#proposeConfiguration} on the broadcast's thread. */
+    void proposeConfiguration(Configuration configuration);
+
+    /** Calls {@link dev.ordo.broadcast.Broadcast#forceConfiguration} on the broadcast's thread. */
+    void forceConfiguration(Set<Integer> survivorSiteIds);
+
+    /**
+     * Closes the whole site on another thread, and starts it again from its data directory in the same process. The
+     * start calls {@link StoreDirectories#prepareStore()}, which installs a copied checkpoint or discards a wrong state.
+     */
+    void requestRestart(String reason);
+}

@@ -1,0 +1,82 @@
+package dev.ordo.recovery;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * The store's directories inside a site's data directory. The store is replaced only while the site starts, by steps
+ * that can be repeated, so a crash at any step leaves either the old state or the new one.
+ */
+public record StoreDirectories(Path dataDirectory) {
+    public Path getStore() {
+        return dataDirectory.resolve("store");
+    }
+
+    /** Holds the checkpoints that this site serves to others. */
+    Path getCheckpoints() {
+        return dataDirectory.resolve("checkpoints");
+    }
+
+    /** Holds an incomplete copy of a peer's checkpoint. */
+    Path getIncoming() {
+        return dataDirectory.resolve("incoming");
+    }
+
+    /** Holds a complete, verified and durable copy, which replaces the store at the next start. */
+    Path getReceived() {
+        return dataDirectory.resolve("received");
+    }
+
+    private Path getDiscardMarker() {
+        return dataDirectory.resolve("discard-store");
+    }
+
+    /**
+     * Finishes a pending replacement of the store and deletes left-over checkpoints. Call it at every start, before the
+     * store is opened.
+     *
+     * @return the store's directory, which does not exist if the site has no state
+     */
+    public Path prepareStore() throws IOException {
+        deleteRecursively(getCheckpoints());
+        if (Files.exists(getDiscardMarker()) || Files.exists(getReceived())) {
+            deleteRecursively(getStore());
+            syncDirectory(dataDirectory);
+            Files.deleteIfExists(getDiscardMarker());
+            syncDirectory(dataDirectory);
+        }
+        if (Files.exists(getReceived())) {
+            moveDurably(getReceived(), getStore());
+            deleteRecursively(getIncoming());
+        }
+        return getStore();
+    }
+
+    /** Makes the next start delete the store, so that the site copies a checkpoint. */
+    public void markStoreForDiscard() throws IOException {
+        Files.write(getDiscardMarker(), new byte[0]);
+        syncDirectory(dataDirectory);
+    }
+
+    static void moveDurably(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(target.toAbsolutePath().resolveSibling("."));
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    static void deleteRecursively(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+}
