@@ -55,12 +55,9 @@ public record RunResult(
     public static List<RunResult> readAll(List<Path> paths) throws IOException {
         var results = new ArrayList<RunResult>();
         for (Path path : paths) {
-            try (var files = Files.walk(path)) {
-                for (Path file : files.filter(candidate -> candidate.toString().endsWith(FILE_SUFFIX))
-                        .toList()) {
-                    try (var input = new GZIPInputStream(Files.newInputStream(file))) {
-                        results.add(JSON.readValue(input, RunResult.class));
-                    }
+            for (Path file : findFiles(path)) {
+                try (var input = new GZIPInputStream(Files.newInputStream(file))) {
+                    results.add(JSON.readValue(input, RunResult.class));
                 }
             }
         }
@@ -68,5 +65,13 @@ public record RunResult(
             throw new IOException("no *%s result files in %s".formatted(FILE_SUFFIX, paths));
         }
         return results;
+    }
+
+    /** Returns the result files at or below {@code path}. */
+    public static List<Path> findFiles(Path path) throws IOException {
+        try (var files = Files.find(
+                path, 2, (file, _) -> file.getFileName().toString().matches(".*-site-\\d+-\\d+\\.json\\.gz"))) {
+            return files.toList();
+        }
     }
 }

@@ -1,5 +1,9 @@
 package dev.ordo.cli;
 
+import dev.ordo.cli.bench.BenchCommand;
+import dev.ordo.cli.bench.DemoCommand;
+import dev.ordo.cli.cluster.ClusterCommand;
+import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -11,7 +15,11 @@ import picocli.CommandLine.ScopeType;
         version = "Ordo 0.1.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        subcommands = {})
+        subcommands = {
+            DemoCommand.class,
+            ClusterCommand.class,
+            BenchCommand.class,
+        })
 public final class Main {
     private Main() {}
 
@@ -24,7 +32,10 @@ public final class Main {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
-                    commandLine.getErr().println("ordo: " + exception.getMessage());
+                    // The message of a file system exception is only the path.
+                    boolean isSelfExplanatory =
+                            exception.getMessage() != null && !(exception instanceof FileSystemException);
+                    commandLine.getErr().println("ordo: " + (isSelfExplanatory ? exception.getMessage() : exception));
                     return 1;
                 });
     }

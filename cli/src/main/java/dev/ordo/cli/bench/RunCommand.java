@@ -1,0 +1,121 @@
+package dev.ordo.cli.bench;
+
+import dev.ordo.bench.Endpoint;
+import dev.ordo.bench.LoadGenerator;
+import dev.ordo.bench.Report;
+import dev.ordo.bench.RunResult;
+import dev.ordo.bench.RunSettings;
+import dev.ordo.bench.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ordo bench run}. */
+@Command(
+        name = "run",
+        description = "Runs a workload, prints its figures and saves its result.",
+        showDefaultValues = true,
+        sortOptions = false)
+final class RunCommand implements Callable<Integer> {
+    @Mixin
+    TargetOptions target = new TargetOptions();
+
+    @Option(names = "--workload", paramLabel = "NAME", description = "One of: ${COMPLETION-CANDIDATES}.")
+    Workload workload = Workload.PEAK;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Updates a second, over all sites.")
+    double updateRate = 20_000;
+
+    @Option(names = "--read-rate", paramLabel = "N", description = "Reads a second, over all sites.")
+    double readRate = 200_000;
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured period.")
+    int durationSeconds = 60;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "The period before it.")
+    int warmUpSeconds = 20;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Update connections a site; 0 derives them from the rate.")
+    int updateConnectionCount;
+
+    @Option(
+            names = "--site-count",
+            paramLabel = "N",
+            description = "The sites that share the rates; 0 means those of this process.")
+    int siteCount;
+
+    @Option(names = "--first-site", paramLabel = "N", description = "The number of this process's first site.")
+    int firstSite = 1;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_SECONDS",
+            description = "The common start of several processes.",
+            showDefaultValue = Visibility.NEVER)
+    long startEpochSeconds;
+
+    @Option(names = "--hot-rows", paramLabel = "N", description = "The number of hot inventory rows.")
+    int hotRowCount = RunSettings.DEFAULT_HOT_ROW_COUNT;
+
+    @Option(names = "--train", paramLabel = "N", description = "The train that first-free sells.")
+    int train = 1;
+
+    @Option(names = "--burst-factor", paramLabel = "X", description = "Multiplies the update rate during the burst.")
+    double burstFactor = 1;
+
+    @Option(names = "--burst-start", paramLabel = "SECOND", description = "The burst's start in the measured period.")
+    int burstStartSecond = 5;
+
+    @Option(names = "--burst-duration", paramLabel = "SECONDS", description = "The burst's length.")
+    int burstSeconds = 5;
+
+    @Option(names = "--request-ids", description = "Resolves unknown outcomes by ordo.request_id.")
+    boolean usesRequestIds;
+
+    @Option(names = "--single-client", description = "Connects to all sites as one client.")
+    boolean isSingleClient;
+
+    @Option(names = "--failover", description = "With --data-dir: clients of a failed site move to the next one.")
+    boolean failsOver;
+
+    @Option(names = "--label", paramLabel = "TEXT", description = "The start of the result file's name.")
+    String label = "run";
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        List<Endpoint> endpoints = target.getEndpoints(failsOver);
+        var settings = new RunSettings(
+                endpoints,
+                firstSite,
+                siteCount == 0 ? endpoints.size() : siteCount,
+                workload,
+                updateRate,
+                readRate,
+                new RunSettings.Burst(burstStartSecond, burstSeconds, burstFactor),
+                warmUpSeconds,
+                durationSeconds,
+                updateConnectionCount,
+                startEpochSeconds * 1000,
+                hotRowCount,
+                train,
+                usesRequestIds,
+                isSingleClient);
+        Path file = Files.createDirectories(target.getResultDirectory())
+                .resolve("%s-site-%d-%d%s"
+                        .formatted(label, firstSite, System.currentTimeMillis(), RunResult.FILE_SUFFIX));
+        RunResult result = new LoadGenerator(settings, System.err).run(_ -> {});
+        result.write(file);
+        new Report(List.of(result)).print(System.out);
+        return result.anomalyCounts().isEmpty() ? 0 : 1;
+    }
+}

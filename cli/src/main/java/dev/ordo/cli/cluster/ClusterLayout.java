@@ -1,0 +1,58 @@
+package dev.ordo.cli.cluster;
+
+/** The ports and delays of a local cluster, stored as {@code cluster.json}. */
+public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix) {
+    public static final int DEFAULT_BASE_PORT = 5440;
+    public static final int DEFAULT_SITE_COUNT = 9;
+    /** All ports lie between the base port and this many above it. */
+    public static final int PORT_RANGE = 60;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_SITE_COUNT = 19;
+
+    public ClusterLayout {
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalArgumentException(
+                    "cluster.json has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+        }
+        if (matrix.names().isEmpty() || matrix.names().size() > MAX_SITE_COUNT) {
+            throw new IllegalArgumentException("a local cluster has 1 to %d sites, not %d"
+                    .formatted(MAX_SITE_COUNT, matrix.names().size()));
+        }
+        if (basePort < 1 || basePort > 65_535 - PORT_RANGE) {
+            throw new IllegalArgumentException(
+                    "basePort=%d must be between 1 and %d".formatted(basePort, 65_535 - PORT_RANGE));
+        }
+    }
+
+    public static ClusterLayout of(int basePort, DelayMatrix matrix) {
+        return new ClusterLayout(FORMAT_VERSION, basePort, matrix);
+    }
+
+    public int countSites() {
+        return matrix.names().size();
+    }
+
+    void checkSite(int site) {
+        if (site < 1 || site > countSites()) {
+            throw new IllegalArgumentException(
+                    "site %d does not exist: the cluster has sites 1 to %d".formatted(site, countSites()));
+        }
+    }
+
+    public int getClientPort(int site) {
+        return basePort + site;
+    }
+
+    public int getPeerPort(int site) {
+        return basePort + 20 + site;
+    }
+
+    public int getAdminPort(int site) {
+        return basePort + 40 + site;
+    }
+
+    int getEmulatorPort() {
+        return basePort + PORT_RANGE;
+    }
+}

@@ -1,0 +1,298 @@
+package dev.ordo.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
+import com.sun.management.OperatingSystemMXBean;
+import dev.ordo.bench.Endpoint;
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.PrivateFiles;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Creates, starts, disturbs and stops the cluster in one directory. Sites are numbered from 1. */
+public final class LocalCluster {
+    public static final String USER = "ordo";
+    static final String LAYOUT_FILE = "cluster.json";
+
+    private static final String HOST = "127.0.0.1";
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final int STATUS_TIMEOUT_MILLIS = 1000;
+    /** The rest of the machine's memory is left for clients and the emulator. */
+    private static final double SITE_MEMORY_SHARE = 0.7;
+
+    private static final long MAX_SITE_MEMORY_BYTES = 8L << 30;
+
+    private final Path directory;
+    private final ClusterLayout layout;
+    private final NetworkControl network;
+
+    private LocalCluster(Path directory, ClusterLayout layout) {
+        this.directory = directory;
+        this.layout = layout;
+        this.network = new NetworkControl(directory, layout);
+    }
+
+    public static boolean exists(Path directory) {
+        return Files.exists(directory.resolve(LAYOUT_FILE));
+    }
+
+    public static LocalCluster open(Path directory) throws IOException {
+        if (!exists(directory)) {
+            throw new IOException("%s holds no cluster; create one with `ordo cluster start`".formatted(directory));
+        }
+        return new LocalCluster(
+                directory.toRealPath(), JsonFiles.read(directory.resolve(LAYOUT_FILE), ClusterLayout.class));
+    }
+
+    /** Writes a new cluster's files, without starting it. {@code settings} are keys and values of {@code ordo.conf}. */
+    public static LocalCluster create(
+            Path directory, ClusterLayout layout, String password, Map<String, String> settings) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        var cluster = new LocalCluster(directory.toRealPath(), layout);
+        var sites = new ArrayList<ClusterInitializer.Site>();
+        for (int site : cluster.getSiteIds()) {
+            var address = new SiteAddress(
+                    site,
+                    layout.matrix().names().get(site - 1),
+                    HOST,
+                    layout.getClientPort(site),
+                    layout.getPeerPort(site),
+                    layout.getAdminPort(site));
+            sites.add(new ClusterInitializer.Site(address, cluster.getSiteDirectory(site)));
+        }
+        Map<String, String> allSettings = getDefaultSettings(layout);
+        allSettings.putAll(settings);
+        ClusterInitializer.initializeCluster(sites, directory.resolve("authority"), password, allSettings);
+        PrivateFiles.createFile(cluster.getPasswordFile(), password + "\n");
+        JsonFiles.write(directory.resolve(LAYOUT_FILE), layout);
+        return cluster;
+    }
+
+    /** Divides the machine among the sites. */
+    private static Map<String, String> getDefaultSettings(ClusterLayout layout) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long siteMemoryBytes =
+                Math.min(MAX_SITE_MEMORY_BYTES, (long) (memoryBytes * SITE_MEMORY_SHARE / layout.countSites()));
+        int cpuCount = Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), layout.countSites()));
+        var settings = new HashMap<String, String>();
+        settings.put(Setting.PEER_PROXY.key(), HOST + ":" + layout.getEmulatorPort());
+        settings.put(Setting.MEMORY_BUDGET.key(), (siteMemoryBytes >> 20) + "MB");
+        settings.put(Setting.CPU_COUNT.key(), String.valueOf(cpuCount));
+        return settings;
+    }
+
+    public ClusterLayout getLayout() {
+        return layout;
+    }
+
+    public NetworkControl getNetwork() {
+        return network;
+    }
+
+    public List<Integer> getSiteIds() {
+        return IntStream.rangeClosed(1, layout.countSites()).boxed().toList();
+    }
+
+    public Path getSiteDirectory(int site) {
+        layout.checkSite(site);
+        return directory.resolve("site-" + site);
+    }
+
+    public Path getPasswordFile() {
+        return directory.resolve("password");
+    }
+
+    /** Returns the endpoint of the first user, which tries {@code sites} in order if there are several. */
+    public Endpoint getEndpoint(List<Integer> sites) throws IOException {
+        String hosts = sites.stream()
+                .map(site -> HOST + ":" + layout.getClientPort(site))
+                .collect(Collectors.joining(","));
+        String parameters = sites.size() > 1 ? "&targetServerType=primary" : "";
+        String password = Files.readAllLines(getPasswordFile()).getFirst();
+        return new Endpoint("jdbc:postgresql://" + hosts + "/ordo?sslmode=disable" + parameters, USER, password);
+    }
+
+    /** Returns an endpoint for each site, which falls back on the following sites if {@code failsOver}. */
+    public List<Endpoint> getEndpoints(boolean failsOver) throws IOException {
+        var endpoints = new ArrayList<Endpoint>();
+        for (int site : getSiteIds()) {
+            endpoints.add(getEndpoint(IntStream.range(0, failsOver ? layout.countSites() : 1)
+                    .mapToObj(offset -> (site - 1 + offset) % layout.countSites() + 1)
+                    .toList()));
+        }
+        return endpoints;
+    }
+
+    /** Starts each process that does not run, and returns when all sites accept updates. */
+    public void start() throws IOException, InterruptedException {
+        network.start();
+        for (int site : getSiteIds()) {
+            startSite(site);
+        }
+        for (int site : getSiteIds()) {
+            waitUntilActive(site);
+        }
+    }
+
+    /** Starts the site's process unless it runs, and returns at once. {@code ORDO_SITE_JAVA_OPTIONS} adds JVM options. */
+    public void startSite(int site) throws IOException {
+        ManagedProcess process = getProcess(site);
+        if (process.find().isEmpty()) {
+            var jvmOptions = new ArrayList<>(
+                    SiteConfiguration.load(getConfigurationFile(site)).getJvmOptions());
+            String extraOptions = Objects.requireNonNullElse(System.getenv("ORDO_SITE_JAVA_OPTIONS"), "");
+            jvmOptions.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(extraOptions));
+            process.start(jvmOptions);
+        }
+    }
+
+    /** Shuts the site down if it runs, starts it, and returns when it reports a state. */
+    public void restartSite(int site) throws IOException, InterruptedException {
+        stopSite(site);
+        network.start();
+        startSite(site);
+        waitForState(site, "responsive", state -> !state.equals(SiteStatus.UNRESPONSIVE));
+    }
+
+    public void waitUntilActive(int site) throws IOException, InterruptedException {
+        waitForState(site, SiteStatus.ACTIVE, SiteStatus.ACTIVE::equals);
+    }
+
+    public void stopSite(int site) throws IOException, InterruptedException {
+        getProcess(site).requestShutdown();
+        getProcess(site).waitForShutdown();
+    }
+
+    public void killSite(int site) throws IOException, InterruptedException {
+        getProcess(site).kill();
+    }
+
+    public void pauseSite(int site) throws IOException, InterruptedException {
+        signalSite(site, "STOP");
+    }
+
+    public void resumeSite(int site) throws IOException, InterruptedException {
+        signalSite(site, "CONT");
+    }
+
+    /** Shuts down every process. */
+    public void stop() throws IOException, InterruptedException {
+        for (int site : getSiteIds()) {
+            getProcess(site).requestShutdown();
+        }
+        for (int site : getSiteIds()) {
+            getProcess(site).waitForShutdown();
+        }
+        network.process.kill();
+    }
+
+    /** Ends every process with SIGKILL. */
+    public void kill() throws IOException, InterruptedException {
+        for (int site : getSiteIds()) {
+            getProcess(site).find().ifPresent(ProcessHandle::destroyForcibly);
+        }
+        for (int site : getSiteIds()) {
+            killSite(site);
+        }
+        network.process.kill();
+    }
+
+    public SiteStatus getStatus(int site) throws IOException {
+        Optional<ProcessHandle> process = getProcess(site).find();
+        JsonNode report = process.isPresent() ? fetchReport(site) : JsonFiles.JSON.missingNode();
+        return new SiteStatus(
+                site,
+                layout.matrix().names().get(site - 1),
+                process.map(ProcessHandle::pid).orElse(null),
+                layout.getClientPort(site),
+                report.path("state").asText(process.isPresent() ? SiteStatus.UNRESPONSIVE : SiteStatus.DOWN),
+                report.path("is_sequencer").asBoolean(),
+                report.path("view").asLong(),
+                report.path("applied_seqno").asLong());
+    }
+
+    public List<SiteStatus> getStatuses() throws IOException {
+        var statuses = new ArrayList<SiteStatus>();
+        for (int site : getSiteIds()) {
+            statuses.add(getStatus(site));
+        }
+        return statuses;
+    }
+
+    /** Returns the site that reports itself as the sequencer of the highest view. */
+    public Optional<Integer> findSequencer() throws IOException {
+        return getStatuses().stream()
+                .filter(SiteStatus::isSequencer)
+                .max(Comparator.comparingLong(SiteStatus::view))
+                .map(SiteStatus::id);
+    }
+
+    /** Returns the site's {@code /status}, or a missing node if it does not answer. */
+    public JsonNode fetchReport(int site) {
+        try {
+            var connection = URI.create("http://%s:%d/status".formatted(HOST, layout.getAdminPort(site)))
+                    .toURL()
+                    .openConnection();
+            connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+            connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
+            try (var input = connection.getInputStream()) {
+                return JsonFiles.JSON.readTree(input);
+            }
+        } catch (IOException _) {
+            return JsonFiles.JSON.missingNode();
+        }
+    }
+
+    private void waitForState(int site, String description, Predicate<String> isExpected)
+            throws IOException, InterruptedException {
+        ManagedProcess process = getProcess(site);
+        boolean isReached = Polling.waitUntil(START_TIMEOUT, () -> {
+            String state = getStatus(site).state();
+            process.checkRunning("site " + site);
+            return isExpected.test(state);
+        });
+        if (!isReached) {
+            throw new IOException("site %d is not %s after %d s; see %s"
+                    .formatted(site, description, START_TIMEOUT.toSeconds(), process.logFile()));
+        }
+    }
+
+    private void signalSite(int site, String signal) throws IOException, InterruptedException {
+        getProcess(site).checkRunning("site " + site);
+        getProcess(site).sendSignal(signal);
+    }
+
+    private Path getConfigurationFile(int site) {
+        return getSiteDirectory(site).resolve(SiteConfiguration.FILE_NAME);
+    }
+
+    /** The pid file and the log are outside the site's directory, so that they survive the loss of its disk. */
+    private ManagedProcess getProcess(int site) {
+        return new ManagedProcess(
+                directory.resolve("site-" + site + ".pid"),
+                directory.resolve("site-" + site + ".log"),
+                List.of(
+                        "dev.ordo.cli.Main",
+                        "server",
+                        "--config",
+                        getConfigurationFile(site).toString()));
+    }
+}

@@ -1,0 +1,90 @@
+package dev.ordo.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A JVM that outlives the command that starts it, found again through a pid file.
+ *
+ * @param arguments the main class and its arguments, which also tell this process from one that reuses its pid
+ */
+record ManagedProcess(Path pidFile, Path logFile, List<String> arguments) {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int LOG_TAIL_LINE_COUNT = 15;
+
+    void start(List<String> jvmOptions) throws IOException {
+        var command = new ArrayList<String>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(jvmOptions);
+        command.addAll(arguments);
+        var builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().remove("ORDO_PASSWORD");
+        Process process = builder.start();
+        process.getOutputStream().close();
+        JsonFiles.write(pidFile, process.pid());
+    }
+
+    Optional<ProcessHandle> find() throws IOException {
+        if (!Files.exists(pidFile)) {
+            return Optional.empty();
+        }
+        String commandSuffix = String.join(" ", arguments);
+        return ProcessHandle.of(JsonFiles.read(pidFile, Long.class))
+                .filter(process -> process.info().commandLine().orElse("").endsWith(commandSuffix));
+    }
+
+    /** Sends the signal with this name, such as STOP, if the process runs. */
+    void sendSignal(String signal) throws IOException, InterruptedException {
+        Optional<ProcessHandle> process = find();
+        if (process.isPresent()) {
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "kill -%s %d".formatted(signal, process.get().pid()))
+                    .start()
+                    .waitFor();
+        }
+    }
+
+    /** Sends SIGKILL, and returns when the process has released its ports and files. */
+    void kill() throws IOException, InterruptedException {
+        Optional<ProcessHandle> process = find();
+        if (process.isPresent()) {
+            process.get().destroyForcibly();
+            Polling.waitUntil(KILL_TIMEOUT, () -> !process.get().isAlive());
+        }
+    }
+
+    /** Sends SIGTERM, and wakes a paused process so that it can shut down. */
+    void requestShutdown() throws IOException, InterruptedException {
+        find().ifPresent(ProcessHandle::destroy);
+        sendSignal("CONT");
+    }
+
+    /** Waits for a requested shutdown, and kills the process if it takes too long. */
+    void waitForShutdown() throws IOException, InterruptedException {
+        Optional<ProcessHandle> process = find();
+        if (process.isPresent()
+                && !Polling.waitUntil(SHUTDOWN_TIMEOUT, () -> !process.get().isAlive())) {
+            kill();
+        }
+    }
+
+    void checkRunning(String name) throws IOException {
+        if (find().isEmpty()) {
+            List<String> lines = Files.readAllLines(logFile);
+            String tail =
+                    String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+            throw new IOException("%s is not running. The end of %s:%n%s".formatted(name, logFile, tail));
+        }
+    }
+}

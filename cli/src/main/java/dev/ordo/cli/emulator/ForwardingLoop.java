@@ -1,0 +1,85 @@
+package dev.ordo.cli.emulator;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Forwards a share of the connections on one thread. It polls, because a selector's timeout has a resolution of a
+ * millisecond, and because senders then wake no thread.
+ */
+final class ForwardingLoop implements Runnable {
+    private static final long POLL_INTERVAL_NANOS = 100_000;
+    private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000;
+
+    private record Connection(DelayedStream forward, DelayedStream backward) {}
+
+    private final Selector selector = Selector.open();
+    private final Queue<Connection> newConnections = new ConcurrentLinkedQueue<>();
+    private final List<Connection> connections = new ArrayList<>();
+    private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(256 * 1024);
+    private final Recorder latenessMicros;
+    private boolean hasMoreInput;
+
+    ForwardingLoop(Recorder latenessMicros) throws IOException {
+        this.latenessMicros = latenessMicros;
+    }
+
+    void add(DelayedStream forward, DelayedStream backward) {
+        newConnections.add(new Connection(forward, backward));
+    }
+
+    @Override
+    public void run() {
+        try (selector) {
+            while (!Thread.interrupted()) {
+                registerNewConnections();
+                hasMoreInput = false;
+                selector.selectNow(key -> hasMoreInput |= ((DelayedStream) key.attachment()).read(readBuffer));
+                deliverSegments();
+                if (!hasMoreInput) {
+                    LockSupport.parkNanos(connections.isEmpty() ? IDLE_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
+                }
+            }
+            for (Connection connection : connections) {
+                close(connection);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void registerNewConnections() throws IOException {
+        Connection connection;
+        while ((connection = newConnections.poll()) != null) {
+            for (DelayedStream stream : List.of(connection.forward(), connection.backward())) {
+                stream.source.configureBlocking(false).register(selector, SelectionKey.OP_READ, stream);
+            }
+            connections.add(connection);
+        }
+    }
+
+    private void deliverSegments() throws IOException {
+        long nowNanos = System.nanoTime();
+        for (int index = connections.size() - 1; index >= 0; index--) {
+            Connection connection = connections.get(index);
+            if (!connection.forward().deliver(nowNanos, latenessMicros)
+                    || !connection.backward().deliver(nowNanos, latenessMicros)) {
+                close(connections.remove(index));
+            }
+        }
+    }
+
+    private static void close(Connection connection) throws IOException {
+        connection.forward().source.close();
+        connection.forward().destination.close();
+    }
+}
