@@ -1,9 +1,25 @@
 package dev.ordo.broadcast;
 
+import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
+import dev.ordo.broadcast.Message.Ack;
+import dev.ordo.broadcast.Message.ConfigurationRequest;
+import dev.ordo.broadcast.Message.Handover;
+import dev.ordo.broadcast.Message.Heartbeat;
+import dev.ordo.broadcast.Message.LogRequest;
+import dev.ordo.broadcast.Message.LogResponse;
+import dev.ordo.broadcast.Message.Order;
+import dev.ordo.broadcast.Message.PayloadRequest;
+import dev.ordo.broadcast.Message.RejoinRequest;
+import dev.ordo.broadcast.Message.Relayed;
+import dev.ordo.broadcast.Message.Submission;
+import dev.ordo.broadcast.Message.VoteGrant;
+import dev.ordo.broadcast.Message.VoteRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's total order broadcast. One thread owns it: the driver passes all events that are ready, calls
@@ -11,8 +27,35 @@ import java.util.random.RandomGenerator;
  *
  * <p>An {@link AssertionError} from any method means a broken invariant, and must halt the site.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Broadcast {
+    /** Timers run this many times per failure timeout. */
+    private static final int TIMER_RUNS_PER_TIMEOUT = 40;
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final DiskQueue disk;
+    private final ReplicatedLog log;
+    private final PayloadPool pool;
+    private final Election election;
+    private final Delivery delivery;
+    private final Submissions submissions;
+    private final Sequencer sequencer;
+    private final Follower follower;
+    private final Stability stability;
+    private final Rejoining rejoining;
+    private final LogRepair repair;
+    private final LogServer logServer;
+    private final Placement placement;
+    private final Membership membership;
+    private final Heartbeats heartbeats;
+
+    private boolean isStarted;
+    private final boolean needsLogReset;
+    private long nextTimerNanos;
+    private @Nullable Configuration announcedConfiguration;
+    private @Nullable Configuration proposedConfiguration;
+    private long proposedNanos;
+
     /**
      * Creates a site's broadcast. It has no effect before the first event or {@link #flush}.
      *
@@ -29,11 +72,34 @@ public final class Broadcast {
             LogStore logStore,
             DeliveryListener listener,
             LongSupplier nanoClock,
-            RandomGenerator random) {}
+            RandomGenerator random) {
+        if (!recoveredLog.hasBase && !vote.isSuspect()) {
+            throw new IllegalArgumentException(
+                    "an empty site needs a suspect vote: siteId=%d, vote=%s".formatted(siteId, vote));
+        }
+        site = new LocalSite(siteId, settings, nanoClock, random);
+        peers = new Peers(site, network);
+        disk = new DiskQueue(site, logStore, recoveredLog.getLastSeqno());
+        log = new ReplicatedLog(site, disk, recoveredLog);
+        needsLogReset = recoveredLog.needsReset();
+        pool = new PayloadPool(site);
+        election = new Election(site, peers, log, disk, vote);
+        delivery = new Delivery(site, log, disk, listener, recoveredLog);
+        submissions = new Submissions(site, peers, log, pool, election);
+        sequencer = new Sequencer(site, peers, log, disk, pool, election);
+        follower = new Follower(site, peers, log, disk, pool, election);
+        stability = new Stability(site, peers, log, disk, election);
+        rejoining = new Rejoining(site, peers, log, disk, election);
+        repair = new LogRepair(site, peers, log, disk, election, delivery);
+        logServer = new LogServer(site, peers, log, disk, pool, election);
+        placement = new Placement(site, peers, log, disk, election, sequencer);
+        membership = new Membership(site, peers, log, election, sequencer, placement);
+        heartbeats = new Heartbeats(site, peers, log, disk, election, delivery, stability, rejoining, placement);
+    }
 
     /** Returns the nonzero number that identifies this run of the site in its payloads. Any thread may call it. */
     public long getIncarnation() {
-        throw new UnsupportedOperationException();
+        return site.incarnation;
     }
 
     /**
@@ -41,62 +107,269 @@ public final class Broadcast {
      * {@link #endSubmissionEpoch} is called. The caller bounds what it has pending, and never modifies the array.
      */
     public long submit(byte[] data) {
-        throw new UnsupportedOperationException();
+        return submissions.submit(data);
     }
 
     /**
      * Stops resubmitting the pending payloads and configuration change. Each of those payloads is ordered either before
      * the next submitted one, or never.
      */
-    public void endSubmissionEpoch() {}
+    public void endSubmissionEpoch() {
+        submissions.endEpoch();
+        proposedConfiguration = null;
+    }
 
     /**
      * Proposes the result of {@link Configuration#putSite} or {@link Configuration#removeSite}. It is retried until a
      * configuration with that version is stable; compare the delivered entry to learn whether this proposal won.
      */
-    public void proposeConfiguration(Configuration configuration) {}
+    public void proposeConfiguration(Configuration configuration) {
+        proposedConfiguration = configuration;
+        proposedNanos = 0;
+    }
 
     /**
      * Recovers from a majority that is lost for good: this site becomes the only voter and its log becomes the order.
      * Commits that this site lacks are lost. The other survivors stay in the configuration and are promoted again.
      */
-    public void forceConfiguration(Set<Integer> survivorSiteIds) {}
+    public void forceConfiguration(Set<Integer> survivorSiteIds) {
+        beginEvent();
+        if (delivery.awaitsState() || log.getConfiguration().findSite(site.id).isEmpty()) {
+            throw new IllegalStateException(
+                    "only a configured site with a complete state can force a configuration: siteId=" + site.id);
+        }
+        membership.forceConfiguration(survivorSiteIds);
+    }
 
     /** Handles a frame that the authenticated site sent. Throws {@link WireFormatException} if it is malformed. */
-    public void handleFrame(int sourceSiteId, byte[] frame) {}
+    public void handleFrame(int sourceSiteId, byte[] frame) {
+        beginEvent();
+        Peer peer = getSender(sourceSiteId);
+        peer.heardDirectlyNanos = site.getNowNanos();
+        peer.heardNanos = site.getNowNanos();
+        Message message = MessageCodec.decode(frame);
+        if (!(message instanceof Relayed relayed)) {
+            handleMessage(peer, message, true);
+        } else if (relayed.destinationSiteId() == site.id) {
+            Peer source = getSender(relayed.sourceSiteId());
+            source.heardNanos = site.getNowNanos();
+            handleMessage(source, MessageCodec.decode(relayed.frame()), false);
+        } else if (relayed.sourceSiteId() == sourceSiteId) {
+            peers.forward(relayed, frame);
+        }
+    }
 
     /** Reports that all writes up to {@code writeId}, inclusive, are durable. */
-    public void handleWritesSynced(long writeId) {}
+    public void handleWritesSynced(long writeId) {
+        disk.handleWritesSynced(writeId);
+    }
 
     /** Answers {@link LogStore#readEntries}. */
-    public void handleEntriesRead(long readId, List<Entry> entries) {}
+    public void handleEntriesRead(long readId, List<Entry> entries) {
+        disk.handleEntriesRead(readId, entries);
+    }
 
     /** Reports the first seqno that the log retains. Only applied entries may be trimmed. */
-    public void handleLogTrimmed(long firstSeqno) {}
+    public void handleLogTrimmed(long firstSeqno) {
+        log.setFirstSeqno(firstSeqno);
+    }
 
     /** Reports that the entries up to {@code seqno}, inclusive, are applied. Once per batch is enough. */
-    public void handleApplied(long seqno) {}
+    public void handleApplied(long seqno) {
+        delivery.handleApplied(seqno);
+    }
 
     /**
      * Starts replacing the applied state by a peer's checkpoint, whose stored state is {@code checkpoint}. Delivery
      * stops, and entries that were delivered only optimistically are discarded. The log is reset unless it covers the
      * checkpoint, and follows the live stream meanwhile. It may be called again with another checkpoint.
      */
-    public void beginStateTransfer(OrderState checkpoint) {}
+    public void beginStateTransfer(OrderState checkpoint) {
+        beginEvent();
+        long seqno = checkpoint.getSeqno();
+        delivery.beginStateTransfer(seqno);
+        submissions.endEpoch();
+        repair.cancel();
+        election.observeView(checkpoint.getView());
+        if (log.covers(checkpoint)) {
+            log.markStable(seqno);
+        } else {
+            election.resign();
+            log.reset(checkpoint);
+        }
+        if (seqno + 1 < log.getFirstSeqno()) {
+            delivery.requireStateTransfer("the checkpoint is older than the local log: seqno=%d, firstSeqno=%d"
+                    .formatted(seqno, log.getFirstSeqno()));
+        }
+    }
 
     /** Reports that the checkpoint is installed. Delivery continues at the seqno after it. */
-    public void completeStateTransfer() {}
+    public void completeStateTransfer() {
+        delivery.completeStateTransfer();
+    }
 
     /** Hands the sequencer role over and declines it from now on. Keep driving until the status shows the change. */
-    public void prepareShutdown() {}
+    public void prepareShutdown() {
+        heartbeats.prepareShutdown();
+        nextTimerNanos = 0;
+    }
 
     /** Runs timers and emits coalesced effects. Returns the nanoseconds after which it must be called again. */
     public long flush() {
-        throw new UnsupportedOperationException();
+        beginEvent();
+        submissions.flush();
+        long delayNanos = follower.flush();
+        announceConfiguration();
+        if (site.getNowNanos() >= nextTimerNanos) {
+            nextTimerNanos = site.getNowNanos() + site.failureTimeoutNanos / TIMER_RUNS_PER_TIMEOUT;
+            runTimers();
+        }
+        if (election.flush()) {
+            membership.startView();
+        }
+        if (repair.flush()) {
+            delayNanos = follower.flush();
+        }
+        delayNanos = Math.min(delayNanos, sequencer.flush());
+        disk.writeEntries();
+        delayNanos = Math.min(delayNanos, stability.flush());
+        delivery.flush();
+        return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
     }
 
     /** Builds a status report, in a few microseconds. */
     public BroadcastStatus getStatus() {
-        throw new UnsupportedOperationException();
+        List<PeerStatus> peerStatuses = new ArrayList<>();
+        long clusterStableSeqno = log.getStableSeqno();
+        for (Peer peer : peers.getAll()) {
+            if (SiteSet.contains(log.getRecipientSet(), peer.id)) {
+                peerStatuses.add(peer.getStatus());
+            }
+            if (peer.isConnected) {
+                clusterStableSeqno = Math.max(
+                        clusterStableSeqno, peer.report.stablePosition().seqno());
+            }
+        }
+        return new BroadcastStatus(
+                site.id,
+                heartbeats.getParticipation(),
+                election.getView(),
+                election.hasWorkingSequencer() ? election.getSequencerId() : 0,
+                log.isMajority(peers.selectWithSelf(peer -> peer.isConnected)),
+                disk.isStalled(),
+                log.getConfiguration(),
+                log.getLastSeqno(),
+                disk.getDurableSeqno(),
+                log.getStableSeqno(),
+                delivery.getAppliedSeqno(),
+                clusterStableSeqno,
+                submissions.getPendingBytes(),
+                List.copyOf(peerStatuses),
+                log.getRecentViews(),
+                site.getCounters());
+    }
+
+    private void beginEvent() {
+        site.advanceTime();
+        if (!isStarted) {
+            isStarted = true;
+            election.observeView(log.getLastView());
+            if (needsLogReset) {
+                log.reset(log.getStableState());
+            }
+        }
+    }
+
+    private Peer getSender(int siteId) {
+        if (siteId < 1 || siteId > Configuration.MAX_SITE_ID || siteId == site.id) {
+            throw new WireFormatException("invalid sender: sourceSiteId=%d, siteId=%d".formatted(siteId, site.id));
+        }
+        return peers.get(siteId);
+    }
+
+    private void handleMessage(Peer peer, Message message, boolean isDirect) {
+        switch (message) {
+            case Submission submission -> pool.add(submission.payload());
+            case Order order -> {
+                if (election.observeSequencer(peer, order.view())) {
+                    peer.recordLastPosition(new LogPosition(order.view(), order.getLastSeqno()));
+                    follower.handleOrder(order);
+                }
+            }
+            case Ack ack -> {
+                election.observeView(ack.position().view());
+                peer.recordAck(ack.position());
+            }
+            case Heartbeat heartbeat -> {
+                if (heartbeats.handleHeartbeat(peer, heartbeat, isDirect)) {
+                    nextTimerNanos = 0;
+                }
+            }
+            case PayloadRequest request -> logServer.handlePayloadRequest(peer, request);
+            case LogRequest request -> logServer.handleLogRequest(peer, request);
+            case LogResponse response -> {
+                election.observeView(response.view());
+                repair.handleResponse(peer, response);
+            }
+            case VoteRequest request -> election.handleVoteRequest(peer, request);
+            case VoteGrant grant -> election.handleVoteGrant(peer, grant);
+            case Handover handover -> {
+                election.handleHandover(handover);
+                nextTimerNanos = 0;
+            }
+            case RejoinRequest request -> membership.handleRejoinRequest(peer.id, request);
+            case ConfigurationRequest request -> membership.handleConfigurationRequest(request.configuration());
+            case Relayed _ -> throw new WireFormatException("nested relaying: sourceSiteId=" + peer.id);
+        }
+    }
+
+    private void runTimers() {
+        peers.updateRoutes();
+        pool.prune(log.getStableState());
+        rejoining.runTimers(delivery.awaitsState());
+        election.runTimers(heartbeats.isEligible(), placement.getAdvertisedCostMillis());
+        repair.runTimers(follower.lacksViewStart());
+        if (election.hasWorkingSequencer() && !delivery.awaitsState()) {
+            sendRequests();
+        }
+        submissions.runTimers();
+        membership.runTimers();
+        placement.runTimers(heartbeats.isShuttingDown());
+        heartbeats.runTimers();
+    }
+
+    /** Repeats this site's requests for a rejoin and for a configuration until the log answers them. */
+    private void sendRequests() {
+        if (rejoining.takeRequestTurn()) {
+            sendToSequencer(rejoining.createRequest());
+        }
+        Configuration proposal = proposedConfiguration;
+        if (proposal == null || site.getNanosSince(proposedNanos) < site.failureTimeoutNanos / 2) {
+            return;
+        }
+        if (log.getStableState().getConfiguration().version() >= proposal.version()) {
+            proposedConfiguration = null;
+        } else {
+            proposedNanos = site.getNowNanos();
+            sendToSequencer(new ConfigurationRequest(proposal));
+        }
+    }
+
+    private void sendToSequencer(Message request) {
+        if (election.getSequencerId() != site.id) {
+            peers.send(peers.get(election.getSequencerId()), Channel.CONTROL, request);
+        } else if (request instanceof RejoinRequest rejoinRequest) {
+            membership.handleRejoinRequest(site.id, rejoinRequest);
+        } else if (request instanceof ConfigurationRequest configurationRequest) {
+            membership.handleConfigurationRequest(configurationRequest.configuration());
+        }
+    }
+
+    private void announceConfiguration() {
+        Configuration configuration = log.getConfiguration();
+        if (!configuration.equals(announcedConfiguration)) {
+            announcedConfiguration = configuration;
+            peers.updateConfiguration(configuration);
+        }
     }
 }

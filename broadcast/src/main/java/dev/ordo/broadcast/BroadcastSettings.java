@@ -3,7 +3,7 @@ package dev.ordo.broadcast;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Local tuning. No setting affects safety, and sites may differ.
+ * Tuning. No setting affects safety, but all sites should use the same values.
  *
  * @param failureTimeoutNanos the silence after which a site counts as failed; other timeouts are derived from it
  * @param diskTimeoutNanos the age of an unsynced write at which the disk counts as stalled
@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
  * @param relayPayloads whether origins send payloads to the sequencer alone, which forwards them. It keeps origins'
  *     traffic low, but multiplies the sequencer's by the number of sites, so it is off by default. Turn it on only where
  *     the sequencer has far more bandwidth than the others (journal/payload-dissemination.md)
- * @param maxInFlightBytes the limit of one origin's sent and unstable payloads. The unstable part of the log, its
- *     unsynced part, and the cache of stable entries are each limited to four times this
+ * @param maxInFlightBytes the limit of one origin's sent and unstable payloads, and of the cache of delivered
+ *     entries. The log's unstable, unsynced and undelivered parts in memory are each limited to four times this
  * @param maxUnappliedBytes the limit of delivered entries that {@link Broadcast#handleApplied} has not confirmed
  */
 public record BroadcastSettings(
@@ -51,6 +51,11 @@ public record BroadcastSettings(
 
     long getHeartbeatIntervalNanos() {
         return failureTimeoutNanos / 8;
+    }
+
+    /** Returns the size at which an order message, a log response or a disk read is closed. */
+    int getMaxBatchBytes() {
+        return Math.clamp(maxInFlightBytes / 16, 1, 1 << 20);
     }
 
     long getMaxLogBufferBytes() {

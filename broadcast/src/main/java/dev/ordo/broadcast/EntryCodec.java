@@ -28,7 +28,7 @@ final class EntryCodec {
                 writer.writeByte(VIEW).writeVarLong(view.previousView()).writeVarLong(view.sequencerSiteId());
                 writer.writeVarLong(view.memberSiteIds().size());
                 view.memberSiteIds().forEach(writer::writeVarLong);
-                writer.writeString(view.reason().name());
+                writer.writeEnum(view.reason());
             }
             case Configuration configuration -> writeConfiguration(writer.writeByte(CONFIGURATION), configuration);
             case Rejoin rejoin ->

@@ -4,10 +4,11 @@ import java.util.ArrayDeque;
 
 /**
  * What a starting site found on its disk. Create it with one of the three factories, then {@link #add} the log's
- * entries. It keeps only the unstable tail in memory; {@link Broadcast} reads the rest again when it delivers it.
+ * entries, which must be durable: sync the log first, since a killed process leaves unsynced writes behind. It keeps only the unstable tail in memory; {@link Broadcast} reads the rest again when it delivers it.
  */
 public final class RecoveredLog {
     final long baseSeqno;
+    final boolean hasBase;
     final boolean hasAppliedState;
     final OrderState stableState;
     final ArrayDeque<Entry> unstableEntries = new ArrayDeque<>();
@@ -18,7 +19,8 @@ public final class RecoveredLog {
     private long lowestAddedSeqno;
     private boolean isSuperseded;
 
-    private RecoveredLog(OrderState base, boolean hasAppliedState) {
+    private RecoveredLog(OrderState base, boolean hasBase, boolean hasAppliedState) {
+        this.hasBase = hasBase;
         this.baseSeqno = base.getSeqno();
         this.baseView = base.getView();
         this.hasAppliedState = hasAppliedState;
@@ -27,7 +29,7 @@ public final class RecoveredLog {
 
     /** For a site whose applied state is at {@code appliedState}. Delivery starts at the seqno after it. */
     public static RecoveredLog create(OrderState appliedState) {
-        return new RecoveredLog(appliedState, true);
+        return new RecoveredLog(appliedState, true, true);
     }
 
     /**
@@ -35,7 +37,7 @@ public final class RecoveredLog {
      * {@link LogStore#resetLog} stored. The broadcast will require a state transfer.
      */
     public static RecoveredLog createWithoutState(OrderState logBase) {
-        return new RecoveredLog(logBase, false);
+        return new RecoveredLog(logBase, true, false);
     }
 
     /**
@@ -43,7 +45,16 @@ public final class RecoveredLog {
      * sites to contact. The broadcast will require a state transfer.
      */
     public static RecoveredLog createEmpty(Configuration seedConfiguration) {
-        return new RecoveredLog(OrderState.createFounding(seedConfiguration, 0), false);
+        return new RecoveredLog(OrderState.createFounding(seedConfiguration, 0), false, false);
+    }
+
+    /** Returns whether the log on disk has to be reset, because none of its entries continues the base. */
+    boolean needsReset() {
+        return hasBase && (firstSeqno == 0 || isSuperseded);
+    }
+
+    long getLastSeqno() {
+        return stableState.getSeqno() + unstableEntries.size();
     }
 
     /**
@@ -63,7 +74,7 @@ public final class RecoveredLog {
         if (entry.seqno() == baseSeqno) {
             return;
         }
-        long expectedSeqno = stableState.getSeqno() + unstableEntries.size() + 1;
+        long expectedSeqno = getLastSeqno() + 1;
         if (entry.seqno() != expectedSeqno) {
             throw new IllegalArgumentException(
                     "gap in the log: seqno=%d, expectedSeqno=%d".formatted(entry.seqno(), expectedSeqno));

@@ -2,6 +2,8 @@ package dev.ordo.broadcast;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Builds the encodings that {@link WireReader} reads. */
 final class WireWriter {
@@ -10,6 +12,11 @@ final class WireWriter {
 
     WireWriter(int initialCapacity) {
         buffer = new byte[initialCapacity];
+    }
+
+    WireWriter clear() {
+        length = 0;
+        return this;
     }
 
     WireWriter writeByte(int value) {
@@ -53,6 +60,19 @@ final class WireWriter {
 
     WireWriter writeString(String value) {
         return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    WireWriter writeEnum(Enum<?> value) {
+        return writeString(value.name());
+    }
+
+    /** Writes a count and the elements. */
+    <T> WireWriter writeList(List<T> elements, BiConsumer<WireWriter, T> elementWriter) {
+        writeVarLong(elements.size());
+        for (T element : elements) {
+            elementWriter.accept(this, element);
+        }
+        return this;
     }
 
     byte[] toByteArray() {

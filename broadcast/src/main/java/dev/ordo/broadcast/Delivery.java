@@ -1,0 +1,160 @@
+package dev.ordo.broadcast;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Passes the log to the {@link DeliveryListener} at its pace, and pauses while a state transfer replaces its state. */
+final class Delivery {
+    private final LocalSite site;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final DeliveryListener listener;
+    /** The entries after {@link #appliedSeqno} that were delivered optimistically. */
+    private final ArrayDeque<Entry> unappliedEntries = new ArrayDeque<>();
+
+    private long unappliedBytes;
+    private long optimisticSeqno;
+    private long uniformSeqno;
+    private long appliedSeqno;
+    private boolean isReading;
+    private boolean hasAppliedState;
+    private boolean isTransferRequired;
+    private boolean isTransferRunning;
+    /** Distinguishes the reads that were issued before the last state transfer began. */
+    private int transferCount;
+
+    Delivery(LocalSite site, ReplicatedLog log, DiskQueue disk, DeliveryListener listener, RecoveredLog recovered) {
+        this.site = site;
+        this.log = log;
+        this.disk = disk;
+        this.listener = listener;
+        this.hasAppliedState = recovered.hasAppliedState;
+        restartAfter(recovered.baseSeqno);
+    }
+
+    long getAppliedSeqno() {
+        return appliedSeqno;
+    }
+
+    /** Returns whether the site needs a checkpoint, or is copying one. */
+    boolean awaitsState() {
+        return !hasAppliedState || isTransferRequired;
+    }
+
+    void requireStateTransfer(String reason) {
+        if (!isTransferRequired) {
+            isTransferRequired = true;
+            listener.requireStateTransfer(reason);
+        }
+    }
+
+    void beginStateTransfer(long checkpointSeqno) {
+        if (optimisticSeqno > uniformSeqno) {
+            listener.discardOptimistic(uniformSeqno + 1);
+        }
+        hasAppliedState = false;
+        isTransferRequired = false;
+        isTransferRunning = true;
+        transferCount++;
+        restartAfter(checkpointSeqno);
+    }
+
+    void completeStateTransfer() {
+        if (!isTransferRunning) {
+            throw new IllegalStateException("completeStateTransfer without beginStateTransfer: siteId=" + site.id);
+        }
+        isTransferRunning = false;
+        hasAppliedState = true;
+    }
+
+    void handleApplied(long seqno) {
+        while (appliedSeqno < Math.min(seqno, uniformSeqno)) {
+            unappliedBytes -= unappliedEntries.removeFirst().estimateBytes();
+            appliedSeqno++;
+        }
+    }
+
+    void flush() {
+        discardFrom(log.takeLowestReplacedSeqno());
+        if (hasAppliedState) {
+            deliverOptimistically();
+            deliverUniformly();
+        } else if (!isTransferRunning) {
+            requireStateTransfer("the site has no applied state");
+        }
+        log.evict(optimisticSeqno);
+    }
+
+    private void restartAfter(long seqno) {
+        optimisticSeqno = seqno;
+        uniformSeqno = seqno;
+        appliedSeqno = seqno;
+        unappliedEntries.clear();
+        unappliedBytes = 0;
+    }
+
+    private void discardFrom(long firstSeqno) {
+        if (firstSeqno > optimisticSeqno || !hasAppliedState) {
+            return;
+        }
+        if (firstSeqno <= uniformSeqno) {
+            throw new AssertionError("a uniformly delivered entry was replaced: seqno=%d, uniformSeqno=%d"
+                    .formatted(firstSeqno, uniformSeqno));
+        }
+        for (; optimisticSeqno >= firstSeqno; optimisticSeqno--) {
+            unappliedBytes -= unappliedEntries.removeLast().estimateBytes();
+        }
+        listener.discardOptimistic(firstSeqno);
+    }
+
+    private void deliverOptimistically() {
+        while (optimisticSeqno < log.getLastSeqno() && unappliedBytes < site.settings.maxUnappliedBytes()) {
+            if (!log.isInMemory(optimisticSeqno + 1)) {
+                readNextEntries();
+                return;
+            }
+            deliverEntry(log.get(optimisticSeqno + 1));
+        }
+    }
+
+    private void deliverEntry(Entry entry) {
+        if (entry.seqno() != optimisticSeqno + 1) {
+            throw new AssertionError(
+                    "gap in delivery: seqno=%d, optimisticSeqno=%d".formatted(entry.seqno(), optimisticSeqno));
+        }
+        optimisticSeqno++;
+        unappliedEntries.addLast(entry);
+        unappliedBytes += entry.estimateBytes();
+        listener.deliverOptimistic(entry);
+    }
+
+    private void deliverUniformly() {
+        long finalSeqno = Math.min(optimisticSeqno, Math.min(log.getStableSeqno(), disk.getDurableSeqno()));
+        if (finalSeqno > uniformSeqno) {
+            uniformSeqno = finalSeqno;
+            listener.deliverUniform(finalSeqno);
+        }
+    }
+
+    private void readNextEntries() {
+        if (isReading || isTransferRequired) {
+            return;
+        }
+        isReading = true;
+        int transferCountAtRead = transferCount;
+        disk.readEntries(optimisticSeqno + 1, log.getFirstSeqnoInMemory() - 1, entries -> {
+            isReading = false;
+            if (transferCount == transferCountAtRead) {
+                handleEntriesRead(entries);
+            }
+        });
+    }
+
+    private void handleEntriesRead(List<Entry> entries) {
+        if (entries.isEmpty()) {
+            log.setFirstSeqno(Math.max(log.getFirstSeqno(), optimisticSeqno + 2));
+            requireStateTransfer("the local log cannot be read at seqno=" + (optimisticSeqno + 1));
+        }
+        entries.forEach(this::deliverEntry);
+    }
+}

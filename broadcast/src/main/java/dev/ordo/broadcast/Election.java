@@ -1,0 +1,322 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.Handover;
+import dev.ordo.broadcast.Message.VoteGrant;
+import dev.ordo.broadcast.Message.VoteRequest;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The view number, the vote and the {@link Role}.
+ *
+ * <p>Votes follow Raft's rules. The pre-vote travels in the heartbeats: a site campaigns only while a majority reports
+ * that it seeks a sequencer. All sites rank the possible candidates from the same reports, and the first one campaigns
+ * at once, so that votes rarely split.
+ */
+final class Election {
+    /** Candidates of this rank or worse differ only by their random delay. */
+    private static final int MAX_RANK = 3;
+
+    private record Candidacy(LogPosition lastPosition, long placementCostMillis, int siteId) {
+        static final Comparator<Candidacy> BEST_FIRST = Comparator.comparing(Candidacy::lastPosition)
+                .reversed()
+                .thenComparingLong(Candidacy::placementCostMillis)
+                .thenComparingInt(Candidacy::siteId);
+    }
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private Vote vote;
+    private Role role = Role.FOLLOWER;
+    /** False from start-up until the site has rejoined or resumed. Until then it neither votes nor acks. */
+    private boolean isVoting;
+    /** The sequencer of the current view, or 0 if it is unknown or has resigned. */
+    private int sequencerId;
+
+    private View.Reason reason = View.Reason.STARTUP;
+    /** The candidate to answer once the vote is durable, or 0. */
+    private int unansweredCandidateId;
+
+    private long grantedNanos;
+    private long grantSet;
+    private long requestedNanos;
+    private long campaignDeadlineNanos;
+    private int failedCampaignCount;
+    private long electedNanos;
+    /** Since when a majority has been willing to vote for this site, or 0. */
+    private long preVotedNanos;
+
+    private long randomDelayNanos;
+    private @Nullable Handover handover;
+    private long handoverNanos;
+
+    Election(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Vote vote) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.vote = vote;
+    }
+
+    Vote getVote() {
+        return vote;
+    }
+
+    long getView() {
+        return vote.view();
+    }
+
+    Role getRole() {
+        return role;
+    }
+
+    boolean isVoting() {
+        return isVoting;
+    }
+
+    int getSequencerId() {
+        return sequencerId;
+    }
+
+    /** Returns why this site campaigned. */
+    View.Reason getReason() {
+        return reason;
+    }
+
+    boolean hasWorkingSequencer() {
+        return role == Role.SEQUENCER
+                || (sequencerId != 0 && peers.get(sequencerId).isAlive());
+    }
+
+    /** Returns whether direct links connect this site with a majority that votes. */
+    boolean hasDirectMajority() {
+        return log.isMajority(peers.selectWithSelf(
+                peer -> peer.isDirectlyConnected() && peer.getStanding().isVoting()));
+    }
+
+    /** Returns this site's pre-vote. */
+    boolean seeksSequencer() {
+        return isVoting
+                && role == Role.FOLLOWER
+                && disk.isVoteDurable()
+                && !hasWorkingSequencer()
+                && !awaitsCandidate();
+    }
+
+    void markSuspect() {
+        writeVote(vote.markSuspect());
+    }
+
+    /** Starts voting with the promises on disk. */
+    void resumeVoting() {
+        isVoting = true;
+    }
+
+    /** Starts voting after a rejoin. An earlier incarnation may have voted in the current view, so this one does not. */
+    void startVotingAfterRejoin() {
+        isVoting = true;
+        writeVote(new Vote(vote.view(), vote.candidateSiteId() == 0 ? site.id : vote.candidateSiteId(), false));
+    }
+
+    /** Moves to {@code view} if it is higher than the current one. */
+    void observeView(long view) {
+        if (view > vote.view()) {
+            enterView(view, 0);
+        }
+    }
+
+    /** Records that a peer acts as the sequencer of {@code view}. Returns whether that is the current view. */
+    boolean observeSequencer(Peer peer, long view) {
+        observeView(view);
+        if (view != vote.view()) {
+            return false;
+        }
+        if (sequencerId != 0 && sequencerId != peer.id) {
+            throw new AssertionError(
+                    "two sequencers in one view: view=%d, siteIds=%d and %d".formatted(view, sequencerId, peer.id));
+        }
+        role = Role.FOLLOWER;
+        sequencerId = peer.id;
+        failedCampaignCount = 0;
+        reason = View.Reason.SEQUENCER_TIMEOUT;
+        return true;
+    }
+
+    void handleStanding(Peer peer, SiteReport.Standing standing) {
+        if (standing.role() == Role.SEQUENCER) {
+            observeSequencer(peer, standing.view());
+            return;
+        }
+        observeView(standing.view());
+        if (peer.id == sequencerId && standing.view() == vote.view() && standing.role() == Role.FOLLOWER) {
+            sequencerId = 0;
+            reason = View.Reason.SEQUENCER_RESIGNED;
+        }
+    }
+
+    void handleVoteRequest(Peer candidate, VoteRequest request) {
+        boolean isAcceptable = isVoting && !log.getLastPosition().isAfter(request.lastPosition());
+        if (request.view() > vote.view()) {
+            enterView(request.view(), isAcceptable ? candidate.id : 0);
+        } else if (request.view() == vote.view() && isAcceptable && vote.candidateSiteId() == 0) {
+            writeVote(new Vote(vote.view(), candidate.id, vote.isSuspect()));
+        }
+        if (isAcceptable && request.view() == vote.view() && vote.candidateSiteId() == candidate.id) {
+            unansweredCandidateId = candidate.id;
+        }
+    }
+
+    void handleVoteGrant(Peer voter, VoteGrant grant) {
+        voter.voteView = Math.max(voter.voteView, grant.view());
+        if (role == Role.CANDIDATE && grant.view() == vote.view()) {
+            grantSet |= SiteSet.of(voter.id);
+        }
+    }
+
+    void handleHandover(Handover request) {
+        handover = request;
+        handoverNanos = site.getNowNanos();
+    }
+
+    /** Gives up the sequencer role or the candidacy for the rest of the view. */
+    void resign() {
+        if (role != Role.FOLLOWER) {
+            role = Role.FOLLOWER;
+            sequencerId = 0;
+            reason = View.Reason.SEQUENCER_RESIGNED;
+        }
+    }
+
+    /** Takes the first view of the next generation, without votes. */
+    void forceCampaign() {
+        long generation = LogPosition.getGeneration(vote.view()) + 1;
+        vote = new Vote(vote.view(), vote.candidateSiteId(), false);
+        isVoting = true;
+        campaign(generation * LogPosition.VIEWS_PER_GENERATION, View.Reason.FORCED);
+    }
+
+    /** Sends what waited for the vote to be durable. Returns true if this site has just become the sequencer. */
+    boolean flush() {
+        if (!disk.isVoteDurable()) {
+            return false;
+        }
+        if (unansweredCandidateId != 0) {
+            peers.send(peers.get(unansweredCandidateId), Channel.CONTROL, new VoteGrant(vote.view()));
+            unansweredCandidateId = 0;
+            grantedNanos = site.getNowNanos();
+        }
+        if (role != Role.CANDIDATE) {
+            return false;
+        }
+        if (reason == View.Reason.FORCED || log.isMajority(grantSet | SiteSet.of(site.id))) {
+            role = Role.SEQUENCER;
+            sequencerId = site.id;
+            electedNanos = site.getNowNanos();
+            failedCampaignCount = 0;
+            return true;
+        }
+        requestVotes();
+        return false;
+    }
+
+    /** Campaigns or resigns when it is time to. */
+    void runTimers(boolean isEligible, long placementCostMillis) {
+        if (role == Role.SEQUENCER && !site.isRecent(electedNanos) && !hasDirectMajority()) {
+            resign();
+        }
+        if (isEligible && seeksSequencer() && hasPreVotes()) {
+            campaignInTurn(new Candidacy(log.getLastPosition(), placementCostMillis, site.id));
+        } else {
+            preVotedNanos = 0;
+        }
+        Handover request = handover;
+        if (request == null) {
+            return;
+        }
+        if (request.lastPosition().view() != vote.view() || !site.isRecent(handoverNanos)) {
+            handover = null;
+        } else if (isEligible && !request.lastPosition().isAfter(log.getLastPosition())) {
+            campaign(vote.view() + 1, request.reason());
+        }
+    }
+
+    private boolean awaitsCandidate() {
+        if (vote.candidateSiteId() == 0 || vote.candidateSiteId() == site.id) {
+            return false;
+        }
+        Peer candidate = peers.get(vote.candidateSiteId());
+        SiteReport.Standing standing = candidate.getStanding();
+        boolean isCampaigning = standing.view() == vote.view() && standing.role() == Role.CANDIDATE;
+        return candidate.isAlive() && (isCampaigning || (standing.view() < vote.view() && site.isRecent(grantedNanos)));
+    }
+
+    private boolean hasPreVotes() {
+        LogPosition lastPosition = log.getLastPosition();
+        return log.isMajority(peers.selectWithSelf(peer -> peer.isConnected
+                && peer.getStanding().seeksSequencer()
+                && peer.getStanding().view() == vote.view()
+                && !peer.lastPosition.isAfter(lastPosition)));
+    }
+
+    private void campaignInTurn(Candidacy candidacy) {
+        long turnNanos = site.failureTimeoutNanos * 3 / 4;
+        if (preVotedNanos == 0) {
+            preVotedNanos = site.getNowNanos();
+            randomDelayNanos = site.random.nextLong(turnNanos);
+        }
+        int rank = Long.bitCount(peers.select(peer -> peer.isConnected
+                && peer.getStanding().isEligible()
+                && Candidacy.BEST_FIRST.compare(
+                                new Candidacy(peer.lastPosition, peer.report.placementCostMillis(), peer.id), candidacy)
+                        < 0));
+        long delayNanos = Math.min(rank, MAX_RANK) * turnNanos;
+        if (rank >= MAX_RANK || failedCampaignCount > 0) {
+            delayNanos += randomDelayNanos;
+        }
+        if (site.getNanosSince(preVotedNanos) >= delayNanos) {
+            campaign(vote.view() + 1, reason);
+        }
+    }
+
+    private void campaign(long view, View.Reason campaignReason) {
+        enterView(view, site.id);
+        role = Role.CANDIDATE;
+        reason = campaignReason;
+        grantSet = SiteSet.EMPTY;
+        requestedNanos = 0;
+        campaignDeadlineNanos = 0;
+    }
+
+    private void requestVotes() {
+        if (campaignDeadlineNanos == 0) {
+            // Repeated failures lengthen the campaign, so that slow disks cannot defeat every one.
+            long timeoutNanos = site.failureTimeoutNanos * Math.min(1 + failedCampaignCount, 4);
+            campaignDeadlineNanos = site.getNowNanos() + timeoutNanos;
+        }
+        if (site.getNowNanos() >= campaignDeadlineNanos) {
+            role = Role.FOLLOWER;
+            failedCampaignCount++;
+        } else if (site.getNanosSince(requestedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+            requestedNanos = site.getNowNanos();
+            peers.sendToAll(
+                    log.getVoterSet() & ~grantSet,
+                    Channel.CONTROL,
+                    new VoteRequest(vote.view(), log.getLastPosition()));
+        }
+    }
+
+    private void enterView(long view, int candidateSiteId) {
+        resign();
+        sequencerId = 0;
+        unansweredCandidateId = 0;
+        preVotedNanos = 0;
+        writeVote(new Vote(view, candidateSiteId, vote.isSuspect()));
+    }
+
+    private void writeVote(Vote nextVote) {
+        vote = nextVote;
+        disk.writeVote(nextVote);
+    }
+}

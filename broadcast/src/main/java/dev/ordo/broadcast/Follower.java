@@ -1,0 +1,160 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.InlineBody;
+import dev.ordo.broadcast.Message.MissingPayload;
+import dev.ordo.broadcast.Message.Order;
+import dev.ordo.broadcast.Message.OrderItem;
+import dev.ordo.broadcast.Message.PayloadId;
+import dev.ordo.broadcast.Message.PayloadRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A follower's side of ordering: it joins the sequencer's assignments with the origins' payloads, and appends the
+ * entries. It asks the nearest peer for a late payload. Any other gap is left to {@link LogRepair}.
+ */
+final class Follower {
+    /** An allowance for the memory of one buffered {@link PayloadId}. */
+    private static final int REFERENCE_BYTES = 128;
+
+    private static final int MAX_REQUESTED_PAYLOADS = 256;
+
+    private record BufferedOrder(Order order, long receivedNanos, long byteCount) {}
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final PayloadPool pool;
+    private final Election election;
+    private final long payloadTimeoutNanos;
+    /** The assignments of {@link #bufferedView} that are not yet in the log, by first seqno. */
+    private final TreeMap<Long, BufferedOrder> orders = new TreeMap<>();
+
+    private long bufferedView;
+    private long bufferedBytes;
+    /** Missing payloads up to this seqno have been requested. */
+    private long requestedSeqno;
+
+    Follower(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, PayloadPool pool, Election election) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.pool = pool;
+        this.election = election;
+        this.payloadTimeoutNanos = site.failureTimeoutNanos / 80;
+    }
+
+    /** Returns whether the current view has assignments that the log does not reach. */
+    boolean lacksViewStart() {
+        return !orders.isEmpty() && log.getLastView() != bufferedView;
+    }
+
+    /** Buffers an assignment of the current view. */
+    void handleOrder(Order order) {
+        dropOrdersOfOldView();
+        if (log.getLastView() == order.view() && order.getLastSeqno() <= log.getLastSeqno()) {
+            return;
+        }
+        long byteCount = 0;
+        for (OrderItem item : order.items()) {
+            byteCount += item instanceof InlineBody inline ? Entry.estimateBytes(inline.body()) : REFERENCE_BYTES;
+        }
+        if (orders.putIfAbsent(order.firstSeqno(), new BufferedOrder(order, site.getNowNanos(), byteCount)) == null) {
+            bufferedBytes += byteCount;
+        }
+        while (bufferedBytes > site.settings.maxInFlightBytes() && orders.size() > 1) {
+            removeFirstOrder();
+        }
+    }
+
+    /** Appends the entries that are complete. Returns the nanoseconds until it should be called again. */
+    long flush() {
+        dropOrdersOfOldView();
+        while (!orders.isEmpty() && log.hasBase() && disk.hasCapacity()) {
+            Order order = orders.firstEntry().getValue().order();
+            long seqno = log.getLastView() == bufferedView ? log.getLastSeqno() + 1 : order.firstSeqno();
+            if (seqno < order.firstSeqno()) {
+                break;
+            }
+            for (; seqno <= order.getLastSeqno(); seqno++) {
+                Entry.Body body = switch (order.items().get((int) (seqno - order.firstSeqno()))) {
+                    case InlineBody inline -> inline.body();
+                    case PayloadId id -> pool.find(id);
+                };
+                if (body == null) {
+                    return log.getLastView() == bufferedView ? requestMissingPayloads() : Long.MAX_VALUE;
+                }
+                Entry entry = new Entry(seqno, order.view(), order.stableSeqno(), body);
+                if (log.offer(entry) != ReplicatedLog.OfferResult.ACCEPTED) {
+                    return Long.MAX_VALUE;
+                }
+            }
+            removeFirstOrder();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void dropOrdersOfOldView() {
+        if (bufferedView != election.getView()) {
+            bufferedView = election.getView();
+            orders.clear();
+            bufferedBytes = 0;
+            requestedSeqno = 0;
+        }
+    }
+
+    private void removeFirstOrder() {
+        bufferedBytes -= orders.pollFirstEntry().getValue().byteCount();
+    }
+
+    /** Requests each overdue payload once. Returns the nanoseconds until the next one may be overdue. */
+    private long requestMissingPayloads() {
+        List<MissingPayload> missingPayloads = new ArrayList<>();
+        long delayNanos = Long.MAX_VALUE;
+        long lastSeqno = log.getLastSeqno();
+        for (Map.Entry<Long, BufferedOrder> buffered :
+                orders.tailMap(requestedSeqno, false).entrySet()) {
+            long remainingNanos =
+                    payloadTimeoutNanos - site.getNanosSince(buffered.getValue().receivedNanos());
+            if (remainingNanos > 0 || missingPayloads.size() >= MAX_REQUESTED_PAYLOADS) {
+                delayNanos = remainingNanos > 0 ? remainingNanos : payloadTimeoutNanos;
+                break;
+            }
+            long seqno = buffered.getKey();
+            for (OrderItem item : buffered.getValue().order().items()) {
+                if (seqno > lastSeqno && item instanceof PayloadId id && pool.find(id) == null) {
+                    missingPayloads.add(new MissingPayload(seqno, id));
+                }
+                requestedSeqno = seqno++;
+            }
+        }
+        if (!missingPayloads.isEmpty()) {
+            sendToNearestPeer(new PayloadRequest(missingPayloads));
+        }
+        return delayNanos;
+    }
+
+    /** Asks the sequencer, unless a nearer peer hears the origins of the payloads. */
+    private void sendToNearestPeer(PayloadRequest request) {
+        if (election.getSequencerId() == 0) {
+            return;
+        }
+        long originSet = SiteSet.EMPTY;
+        for (MissingPayload missing : request.payloads()) {
+            originSet |= SiteSet.of(missing.id().originSiteId());
+        }
+        Peer nearest = peers.get(election.getSequencerId());
+        for (Peer peer : peers.getAll()) {
+            boolean hearsOrigins = (originSet & ~(peer.report.heardSites() | SiteSet.of(peer.id))) == SiteSet.EMPTY;
+            if (peer.canAck() && hearsOrigins && peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos()) {
+                nearest = peer;
+            }
+        }
+        site.requestedPayloadCount += request.payloads().size();
+        peers.send(nearest, Channel.CONTROL, request);
+    }
+}

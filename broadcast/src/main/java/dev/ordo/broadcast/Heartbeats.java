@@ -1,0 +1,132 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.Message.Heartbeat;
+import dev.ordo.broadcast.SiteReport.Standing;
+
+/** Reports this site's state to all others, periodically and when its standing changes, and takes in their reports. */
+final class Heartbeats {
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final Election election;
+    private final Delivery delivery;
+    private final Stability stability;
+    private final Rejoining rejoining;
+    private final Placement placement;
+    private Standing sentStanding = SiteReport.UNKNOWN.standing();
+    private long sentNanos;
+    private boolean wasConfigured;
+    private boolean isShuttingDown;
+
+    Heartbeats(
+            LocalSite site,
+            Peers peers,
+            ReplicatedLog log,
+            DiskQueue disk,
+            Election election,
+            Delivery delivery,
+            Stability stability,
+            Rejoining rejoining,
+            Placement placement) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.election = election;
+        this.delivery = delivery;
+        this.stability = stability;
+        this.rejoining = rejoining;
+        this.placement = placement;
+    }
+
+    void prepareShutdown() {
+        isShuttingDown = true;
+    }
+
+    boolean isShuttingDown() {
+        return isShuttingDown;
+    }
+
+    /** Returns whether this site could be the sequencer. A log of an earlier generation has a void configuration. */
+    boolean isEligible() {
+        return election.isVoting()
+                && SiteSet.contains(log.getVoterSet(), site.id)
+                && !isShuttingDown
+                && !disk.isStalled()
+                && !delivery.awaitsState()
+                && LogPosition.getGeneration(log.getLastView()) == LogPosition.getGeneration(election.getView())
+                && election.hasDirectMajority();
+    }
+
+    Participation getParticipation() {
+        if (delivery.awaitsState()) {
+            return Participation.STATE_TRANSFER;
+        }
+        if (!SiteSet.contains(log.getRecipientSet(), site.id)) {
+            // An added site's checkpoint may precede the entry that adds it.
+            return wasConfigured ? Participation.REMOVED : Participation.REJOINING;
+        }
+        return rejoining.hasRejoined() ? Participation.ACTIVE : Participation.REJOINING;
+    }
+
+    /** Returns whether the peer's standing has changed, which the timers should react to at once. */
+    boolean handleHeartbeat(Peer peer, Heartbeat heartbeat, boolean isDirect) {
+        Standing previousStanding = peer.getStanding();
+        if (!peer.recordHeartbeat(heartbeat, isDirect)) {
+            return false;
+        }
+        SiteReport report = heartbeat.report();
+        rejoining.handleHeartbeat(heartbeat);
+        election.handleStanding(peer, report.standing());
+        peer.recordAck(report.ack());
+        stability.handleStablePosition(peer, report.stablePosition());
+        return !report.standing().equals(previousStanding);
+    }
+
+    void runTimers() {
+        wasConfigured |= log.hasBase() && SiteSet.contains(log.getRecipientSet(), site.id);
+        Standing standing = new Standing(
+                election.getView(),
+                election.getRole(),
+                getParticipation(),
+                election.isVoting(),
+                disk.isStalled(),
+                isEligible(),
+                election.seeksSequencer(),
+                seesProgress());
+        if (standing.equals(sentStanding)
+                && site.getNanosSince(sentNanos) < site.settings.getHeartbeatIntervalNanos()) {
+            return;
+        }
+        sentStanding = standing;
+        sentNanos = site.getNowNanos();
+        SiteReport report = new SiteReport(
+                standing,
+                peers.getHeardSites(),
+                log.getFirstSeqno(),
+                log.getLastPosition(),
+                log.getStablePosition(),
+                stability.getAck(),
+                delivery.getAppliedSeqno(),
+                placement.getAdvertisedCostMillis(),
+                peers.getRoundTripMicros());
+        for (Peer peer : peers.getAll()) {
+            if (SiteSet.contains(log.getRecipientSet(), peer.id) || peer.isAlive()) {
+                Heartbeat heartbeat = new Heartbeat(
+                        site.incarnation, site.getElapsedNanos(), report, peer.createEcho(), peer.ack, peer.voteView);
+                peers.sendHeartbeat(peer, heartbeat);
+            }
+        }
+    }
+
+    private boolean seesProgress() {
+        if (election.getRole() == Role.SEQUENCER) {
+            return log.isMajority(
+                    peers.select(Peer::canAck) | (disk.isStalled() ? SiteSet.EMPTY : SiteSet.of(site.id)));
+        }
+        return election.hasWorkingSequencer()
+                && peers.get(election.getSequencerId()).getStanding().seesProgress();
+    }
+}

@@ -1,0 +1,78 @@
+package dev.ordo.broadcast;
+
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** The identity, settings, time and counters that all parts of one site's broadcast share. */
+final class LocalSite {
+    /** The protocol time at start-up. It is large, so that a time field of 0 means "long ago". */
+    private static final long START_NANOS = 1L << 50;
+
+    final int id;
+    final long incarnation;
+    final BroadcastSettings settings;
+    final long failureTimeoutNanos;
+    final RandomGenerator random;
+
+    long viewChangeCount;
+    long resubmittedPayloadCount;
+    long requestedPayloadCount;
+    long repairedEntryCount;
+    long discardedEntryCount;
+    long forwardedFrameCount;
+
+    private final LongSupplier nanoClock;
+    private final long startClockNanos;
+    private long elapsedNanos;
+    private long nowNanos = START_NANOS;
+
+    LocalSite(int id, BroadcastSettings settings, LongSupplier nanoClock, RandomGenerator random) {
+        this.id = id;
+        this.settings = settings;
+        this.failureTimeoutNanos = settings.failureTimeoutNanos();
+        this.nanoClock = nanoClock;
+        this.random = random;
+        this.incarnation = random.nextLong() | 1;
+        this.startClockNanos = nanoClock.getAsLong();
+    }
+
+    /**
+     * Reads the clock. Protocol time advances by at most a quarter of the failure timeout per call, so that a site that
+     * was paused does not blame its peers for the silence.
+     */
+    void advanceTime() {
+        long previousElapsedNanos = elapsedNanos;
+        elapsedNanos = nanoClock.getAsLong() - startClockNanos;
+        nowNanos += Math.clamp(elapsedNanos - previousElapsedNanos, 0, failureTimeoutNanos / 4);
+    }
+
+    /** Returns the protocol time, for timeouts. */
+    long getNowNanos() {
+        return nowNanos;
+    }
+
+    /** Returns the protocol time that has passed since {@code timeNanos}. */
+    long getNanosSince(long timeNanos) {
+        return nowNanos - timeNanos;
+    }
+
+    /** Returns whether less than the failure timeout has passed since {@code timeNanos}. */
+    boolean isRecent(long timeNanos) {
+        return nowNanos - timeNanos < failureTimeoutNanos;
+    }
+
+    /** Returns the time since start-up, pauses included, for measuring round trips. */
+    long getElapsedNanos() {
+        return elapsedNanos;
+    }
+
+    BroadcastStatus.Counters getCounters() {
+        return new BroadcastStatus.Counters(
+                viewChangeCount,
+                resubmittedPayloadCount,
+                requestedPayloadCount,
+                repairedEntryCount,
+                discardedEntryCount,
+                forwardedFrameCount);
+    }
+}

@@ -1,0 +1,270 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.LogRequest;
+import dev.ordo.broadcast.Message.LogResponse;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Catches up from the log of the nearest peer that is ahead, with pipelined requests. It needs no sequencer, so logs
+ * converge before an election, and a well-connected site with an old log can become the sequencer.
+ */
+final class LogRepair {
+    private static final int MAX_PENDING_RANGES = 32;
+
+    /** An inclusive range of requested seqnos, with the response once it has arrived. */
+    private static final class Range {
+        final long lastSeqno;
+
+        @Nullable
+        LogResponse response;
+
+        Range(long lastSeqno) {
+            this.lastSeqno = lastSeqno;
+        }
+    }
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final Election election;
+    private final Delivery delivery;
+    /** By first seqno. */
+    private final TreeMap<Long, Range> ranges = new TreeMap<>();
+    /** A position that a peer had reached at {@link #targetNanos}. Failing to reach it in time starts a repair. */
+    private LogPosition target = LogPosition.NONE;
+
+    private long targetNanos;
+    private @Nullable Peer source;
+    private long nextSeqno;
+    private long goalSeqno;
+    private long progressNanos;
+    private long meanEntryBytes = 1024;
+    /** Whether the unstable entries did not match the last source's log, and have to be fetched again. */
+    private boolean isTailUnmatched;
+    /** When this site last needed no source, or had one. */
+    private long repairableNanos;
+
+    LogRepair(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Delivery delivery) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.election = election;
+        this.delivery = delivery;
+        this.repairableNanos = site.getNowNanos();
+    }
+
+    /** Abandons the pending requests. */
+    void cancel() {
+        source = null;
+        ranges.clear();
+        repairableNanos = site.getNowNanos();
+    }
+
+    /** Starts a repair if the log has lagged for a while, or at once if {@code isUrgent}. */
+    void runTimers(boolean isUrgent) {
+        if (election.getRole() != Role.FOLLOWER || !log.hasBase() || !disk.hasCapacity()) {
+            progressNanos = site.getNowNanos();
+            repairableNanos = site.getNowNanos();
+            return;
+        }
+        Peer currentSource = source;
+        if (currentSource != null) {
+            if (currentSource.isConnected && site.getNanosSince(progressNanos) < 2 * site.failureTimeoutNanos) {
+                return;
+            }
+            avoid(currentSource);
+        }
+        LogPosition lastPosition = log.getLastPosition();
+        LogPosition bestPosition = findBestPosition();
+        if (!target.isAfter(lastPosition) || target.isAfter(bestPosition)) {
+            target = bestPosition;
+            targetNanos = site.getNowNanos();
+        }
+        if (target.isAfter(lastPosition)
+                && (isUrgent || site.getNanosSince(targetNanos) >= site.failureTimeoutNanos / 4)) {
+            startRepair();
+        } else {
+            repairableNanos = site.getNowNanos();
+        }
+    }
+
+    void handleResponse(Peer peer, LogResponse response) {
+        Range range = ranges.get(response.firstSeqno());
+        if (source == null || peer.id != source.id || range == null || range.response != null) {
+            return;
+        }
+        List<Entry> entries = response.entries();
+        if (entries.isEmpty()) {
+            avoid(peer);
+            return;
+        }
+        range.response = response;
+        progressNanos = site.getNowNanos();
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += entry.estimateBytes();
+        }
+        meanEntryBytes = byteCount / entries.size();
+        requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, 2);
+    }
+
+    /** Appends the responses that have arrived in order, and keeps the pipeline full. Returns whether a repair was running. */
+    boolean flush() {
+        Peer currentSource = source;
+        if (currentSource == null) {
+            return false;
+        }
+        if (election.getRole() != Role.FOLLOWER) {
+            cancel();
+            return true;
+        }
+        while (!ranges.isEmpty() && disk.hasCapacity()) {
+            LogResponse response = ranges.firstEntry().getValue().response;
+            if (response == null) {
+                break;
+            }
+            ranges.pollFirstEntry();
+            if (!appendResponse(currentSource, response)) {
+                cancel();
+                return true;
+            }
+        }
+        if (log.getLastView() == currentSource.lastPosition.view() && log.getLastSeqno() >= goalSeqno) {
+            cancel();
+            return true;
+        }
+        while (ranges.size() < MAX_PENDING_RANGES && nextSeqno <= goalSeqno) {
+            long lastSeqno = Math.min(goalSeqno, nextSeqno + getRangeLength() - 1);
+            requestRanges(currentSource, nextSeqno, lastSeqno, 1);
+            nextSeqno = lastSeqno + 1;
+        }
+        if (ranges.isEmpty()) {
+            cancel();
+        }
+        return true;
+    }
+
+    private LogPosition findBestPosition() {
+        LogPosition bestPosition = LogPosition.NONE;
+        for (Peer peer : peers.getAll()) {
+            if (peer.isConnected && peer.lastPosition.isAfter(bestPosition)) {
+                bestPosition = peer.lastPosition;
+            }
+        }
+        return bestPosition;
+    }
+
+    private void startRepair() {
+        Peer bestPeer = null;
+        long bestCostNanos = Long.MAX_VALUE;
+        boolean isRetained = false;
+        for (Peer peer : peers.getAll()) {
+            if (!peer.isConnected || !peer.lastPosition.isAfter(log.getLastPosition())) {
+                continue;
+            }
+            if (isOfLaterGeneration(peer.lastPosition.view()) && peer.lastPosition.seqno() <= log.getStableSeqno()) {
+                reportDivergence();
+                return;
+            }
+            if (peer.report.firstSeqno() > getFirstNeededSeqno(peer)
+                    || peer.lastPosition.seqno() <= log.getStableSeqno()) {
+                continue;
+            }
+            isRetained = true;
+            long costNanos = estimateCostNanos(peer);
+            if (site.getNowNanos() >= peer.avoidRepairUntilNanos && costNanos < bestCostNanos) {
+                bestCostNanos = costNanos;
+                bestPeer = peer;
+            }
+        }
+        if (isRetained) {
+            repairableNanos = site.getNowNanos();
+        } else if (site.getNanosSince(repairableNanos) > 2 * site.failureTimeoutNanos
+                && target.seqno() > log.getStableSeqno()) {
+            delivery.requireStateTransfer("no peer's log retains the entries after seqno=" + log.getStableSeqno());
+        }
+        if (bestPeer != null) {
+            source = bestPeer;
+            nextSeqno = getFirstNeededSeqno(bestPeer);
+            goalSeqno = bestPeer.lastPosition.seqno();
+            progressNanos = site.getNowNanos();
+        }
+    }
+
+    /** Prefers near peers, and spares the sequencer, peers that lag too, and those that failed a request lately. */
+    private long estimateCostNanos(Peer peer) {
+        long costNanos = peer.estimateRoundTripNanos();
+        costNanos += peer.id == election.getSequencerId() ? costNanos / 2 : 0;
+        boolean isUnreliable = target.isAfter(peer.lastPosition)
+                || peer.getStanding().isDiskStalled()
+                || site.getNanosSince(peer.avoidRepairUntilNanos) < 5 * site.failureTimeoutNanos;
+        return costNanos + (isUnreliable ? site.failureTimeoutNanos : 0);
+    }
+
+    private long getFirstNeededSeqno(Peer peer) {
+        if (peer.lastPosition.view() == log.getLastView()) {
+            return log.getLastSeqno() + 1;
+        }
+        long hopefulSeqno = Math.min(log.getLastSeqno() + 1, peer.lastPosition.seqno());
+        return isTailUnmatched ? log.getStableSeqno() + 1 : hopefulSeqno;
+    }
+
+    /** Returns how many entries should fill half a response. */
+    private long getRangeLength() {
+        return Math.max(1, site.settings.getMaxBatchBytes() / 2 / meanEntryBytes);
+    }
+
+    /** Requests an inclusive range, which may be empty, in at most {@code partCount} parts. */
+    private void requestRanges(Peer peer, long firstSeqno, long lastSeqno, int partCount) {
+        int affordablePartCount = ranges.size() < 2 * MAX_PENDING_RANGES ? partCount : 1;
+        long partLength = Math.max(getRangeLength(), Math.ceilDiv(lastSeqno - firstSeqno + 1, affordablePartCount));
+        for (long seqno = firstSeqno; seqno <= lastSeqno; seqno += partLength) {
+            long partLastSeqno = Math.min(lastSeqno, seqno + partLength - 1);
+            ranges.put(seqno, new Range(partLastSeqno));
+            peers.send(peer, Channel.CONTROL, new LogRequest(seqno, partLastSeqno));
+        }
+    }
+
+    /** Returns whether the repair can go on. */
+    private boolean appendResponse(Peer peer, LogResponse response) {
+        if (response.lastView() < log.getLastView()) {
+            return false; // An older log may lack entries that a majority has acked.
+        }
+        for (Entry entry : response.entries()) {
+            ReplicatedLog.OfferResult result = log.offer(entry);
+            if (result == ReplicatedLog.OfferResult.UNMATCHED) {
+                isTailUnmatched = true;
+                return false;
+            }
+            if (result == ReplicatedLog.OfferResult.CONFLICTS_WITH_STABLE) {
+                avoid(peer);
+                if (isOfLaterGeneration(response.lastView())) {
+                    reportDivergence();
+                }
+                return false;
+            }
+        }
+        site.repairedEntryCount += response.entries().size();
+        isTailUnmatched &= log.getLastView() != response.lastView();
+        return true;
+    }
+
+    private void avoid(Peer peer) {
+        peer.avoidRepairUntilNanos = site.getNowNanos() + site.settings.getHeartbeatIntervalNanos();
+        cancel();
+    }
+
+    private boolean isOfLaterGeneration(long view) {
+        return LogPosition.getGeneration(view)
+                > LogPosition.getGeneration(log.getStableState().getView());
+    }
+
+    private void reportDivergence() {
+        delivery.requireStateTransfer(
+                "a forced reconfiguration dropped entries up to stableSeqno=" + log.getStableSeqno());
+    }
+}

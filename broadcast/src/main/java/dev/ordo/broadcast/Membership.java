@@ -1,0 +1,122 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.RejoinRequest;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that the sequencer creates about sites: views, rejoins and configurations.
+ *
+ * <p>A configuration changes at most one voter, and is appended only when the previous one and an entry of the current
+ * view are stable. Any majority of it then intersects any majority of a configuration that is still in use.
+ */
+final class Membership {
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final Election election;
+    private final Sequencer sequencer;
+    private final Placement placement;
+    private long memberSet;
+    private long membersUnchangedNanos;
+    private @Nullable Configuration forcedConfiguration;
+
+    Membership(
+            LocalSite site,
+            Peers peers,
+            ReplicatedLog log,
+            Election election,
+            Sequencer sequencer,
+            Placement placement) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.election = election;
+        this.sequencer = sequencer;
+        this.placement = placement;
+    }
+
+    void startView() {
+        memberSet = findMembers();
+        sequencer.startView(SiteSet.toList(memberSet), election.getReason());
+        if (election.getReason() == View.Reason.FORCED && forcedConfiguration != null) {
+            sequencer.order(forcedConfiguration);
+        }
+        forcedConfiguration = null;
+    }
+
+    void forceConfiguration(Set<Integer> survivorSiteIds) {
+        Configuration configuration = log.getConfiguration();
+        List<Configuration.Site> sites = configuration.sites().stream()
+                .filter(member -> member.id() == site.id || survivorSiteIds.contains(member.id()))
+                .map(member -> new Configuration.Site(member.id(), member.id() == site.id, member.descriptor()))
+                .toList();
+        forcedConfiguration = new Configuration(configuration.version() + 1, sites);
+        election.forceCampaign();
+    }
+
+    void handleRejoinRequest(int siteId, RejoinRequest request) {
+        if (sequencer.isOrdering()
+                && log.getLastState().getIncarnation(siteId) == request.previousIncarnation()
+                && request.incarnation() != request.previousIncarnation()
+                && log.getConfiguration().findSite(siteId).isPresent()) {
+            sequencer.order(new Rejoin(siteId, request.incarnation()));
+        }
+    }
+
+    /** Orders an operator's change, unless it is outdated or would leave no working majority. */
+    void handleConfigurationRequest(Configuration configuration) {
+        long voterSet = configuration.getVoterSet();
+        if (!canChangeConfiguration()
+                || configuration.version() != log.getConfiguration().version() + 1
+                || (voterSet & ~log.getVoterSet()) != SiteSet.EMPTY
+                || Long.bitCount(log.getVoterSet() & ~voterSet) > 1
+                || !SiteSet.isMajority(peers.selectWithSelf(Peer::canAck), voterSet)) {
+            return;
+        }
+        if (SiteSet.contains(voterSet, site.id)) {
+            sequencer.order(configuration);
+        } else {
+            placement.handOver(View.Reason.REMOVED); // The proposer repeats its request to the successor.
+        }
+    }
+
+    void runTimers() {
+        if (!sequencer.isOrdering()) {
+            return;
+        }
+        long currentMemberSet = findMembers();
+        if (currentMemberSet == memberSet) {
+            membersUnchangedNanos = site.getNowNanos();
+        } else if (!site.isRecent(membersUnchangedNanos)) {
+            memberSet = currentMemberSet;
+            membersUnchangedNanos = site.getNowNanos();
+            sequencer.order(
+                    new View(election.getView(), site.id, SiteSet.toList(memberSet), View.Reason.MEMBERS_CHANGED));
+        }
+        promoteSite();
+    }
+
+    private void promoteSite() {
+        for (Configuration.Site member : log.getConfiguration().sites()) {
+            if (!member.isVoter() && canChangeConfiguration() && placement.isCurrent(peers.get(member.id()))) {
+                Configuration.Site voter = new Configuration.Site(member.id(), true, member.descriptor());
+                sequencer.order(log.getConfiguration().replaceSite(voter));
+                return;
+            }
+        }
+    }
+
+    private boolean canChangeConfiguration() {
+        OrderState stableState = log.getStableState();
+        return sequencer.isOrdering()
+                && stableState.getView() == election.getView()
+                && stableState.getConfiguration().version()
+                        == log.getConfiguration().version();
+    }
+
+    private long findMembers() {
+        return peers.selectWithSelf(Peer::canAck) & log.getRecipientSet();
+    }
+}

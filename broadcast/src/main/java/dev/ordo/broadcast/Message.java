@@ -1,0 +1,75 @@
+package dev.ordo.broadcast;
+
+import java.util.List;
+
+/** What sites send to each other. Any message may be lost, duplicated or reordered. */
+sealed interface Message {
+    /**
+     * The failure detector's message, which also repeats the state that other messages may have failed to convey.
+     *
+     * @param sentNanos the sender's elapsed time, which orders the heartbeats of one incarnation
+     * @param echo of the last heartbeat that came directly from the destination
+     * @param seenAck the highest ack that the sender has had from any incarnation of the destination
+     * @param seenVoteView the highest view in which the sender has had a vote from it
+     */
+    record Heartbeat(
+            long incarnation, long sentNanos, SiteReport report, Echo echo, LogPosition seenAck, long seenVoteView)
+            implements Message {}
+
+    /** A heartbeat's identity, and how long its receiver held it before this reply. */
+    record Echo(long incarnation, long sentNanos, long heldNanos) {}
+
+    /** A payload, from its origin or in answer to a {@link PayloadRequest}. */
+    record Submission(Payload payload) implements Message {}
+
+    /** The sequencer's assignment of consecutive seqnos, from {@code firstSeqno} on. */
+    record Order(long view, long firstSeqno, long stableSeqno, List<OrderItem> items) implements Message {
+        long getLastSeqno() {
+            return firstSeqno + items.size() - 1;
+        }
+    }
+
+    /** The body of an ordered entry, or a reference to it. */
+    sealed interface OrderItem {}
+
+    record InlineBody(Entry.Body body) implements OrderItem {}
+
+    record PayloadId(int originSiteId, long incarnation, long counter) implements OrderItem {
+        static PayloadId of(Payload payload) {
+            return new PayloadId(payload.originSiteId(), payload.incarnation(), payload.counter());
+        }
+    }
+
+    /** The sender's log is durable up to this entry, and it had seen no higher view when it sent this. */
+    record Ack(LogPosition position) implements Message {}
+
+    /** Asks for payloads that were ordered but have not arrived. */
+    record PayloadRequest(List<MissingPayload> payloads) implements Message {}
+
+    record MissingPayload(long seqno, PayloadId id) {}
+
+    /** Asks for the entries in an inclusive range. */
+    record LogRequest(long firstSeqno, long lastSeqno) implements Message {}
+
+    /**
+     * A prefix of the requested range; empty if the sender does not hold {@code firstSeqno}.
+     *
+     * @param lastView the view number of the last entry in the sender's log
+     */
+    record LogResponse(long view, long lastView, long firstSeqno, List<Entry> entries) implements Message {}
+
+    record VoteRequest(long view, LogPosition lastPosition) implements Message {}
+
+    record VoteGrant(long view) implements Message {}
+
+    /** The sequencer has stopped at {@code lastPosition}, and asks the destination to succeed it. */
+    record Handover(LogPosition lastPosition, View.Reason reason) implements Message {}
+
+    /** Asks for a {@link Rejoin} entry, unless {@code previousIncarnation} is already superseded. */
+    record RejoinRequest(long incarnation, long previousIncarnation) implements Message {}
+
+    record ConfigurationRequest(Configuration configuration) implements Message {}
+
+    /** A frame that travels through one intermediate site. */
+    record Relayed(int sourceSiteId, int destinationSiteId, Channel channel, byte[] frame) implements Message {}
+}

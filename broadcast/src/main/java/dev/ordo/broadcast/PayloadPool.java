@@ -1,0 +1,116 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.PayloadId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The received payloads that are not yet stable. A follower resolves the sequencer's references here, and a new
+ * sequencer finds what its predecessor left unordered. Losing a payload costs only a retransmission.
+ */
+final class PayloadPool {
+    /** An origin's payloads are dropped once it has sent nothing for this many failure timeouts. */
+    private static final int EXPIRY_TIMEOUTS = 5;
+
+    /** The payloads of one incarnation of one origin. */
+    static final class OriginQueue {
+        private final int originSiteId;
+        private final TreeMap<Long, Payload> payloadsByCounter = new TreeMap<>();
+        private long incarnation;
+        private long epochStartCounter;
+        private long byteCount;
+        private long lastAddedNanos;
+
+        private OriginQueue(int originSiteId) {
+            this.originSiteId = originSiteId;
+        }
+
+        /** Returns a payload that may be the next entry after {@code state}. */
+        @Nullable
+        Payload findNext(OrderState state) {
+            if (incarnation != state.getIncarnation(originSiteId)) {
+                return null;
+            }
+            long lastCounter = state.getCounter(originSiteId);
+            return payloadsByCounter.get(Math.max(lastCounter + 1, epochStartCounter));
+        }
+
+        private void removeFirst() {
+            byteCount -= Entry.estimateBytes(payloadsByCounter.pollFirstEntry().getValue());
+        }
+
+        private void clear() {
+            payloadsByCounter.clear();
+            byteCount = 0;
+            epochStartCounter = 0;
+        }
+    }
+
+    private final LocalSite site;
+    private final @Nullable OriginQueue[] queuesById = new OriginQueue[Configuration.MAX_SITE_ID + 1];
+    private final List<OriginQueue> queues = new ArrayList<>();
+
+    PayloadPool(LocalSite site) {
+        this.site = site;
+    }
+
+    List<OriginQueue> getQueues() {
+        return queues;
+    }
+
+    void add(Payload payload) {
+        OriginQueue queue = getQueue(payload.originSiteId());
+        if (queue.incarnation != payload.incarnation()) {
+            queue.clear();
+            queue.incarnation = payload.incarnation();
+        }
+        queue.lastAddedNanos = site.getNowNanos();
+        if (queue.payloadsByCounter.putIfAbsent(payload.counter(), payload) != null) {
+            return;
+        }
+        if (payload.startsEpoch()) {
+            queue.epochStartCounter = Math.max(queue.epochStartCounter, payload.counter());
+        }
+        queue.byteCount += Entry.estimateBytes(payload);
+        // The origin's window is as large, so what exceeds it is stable or belongs to an ended epoch.
+        while (queue.byteCount > site.settings.maxInFlightBytes() && queue.payloadsByCounter.size() > 1) {
+            queue.removeFirst();
+        }
+    }
+
+    @Nullable
+    Payload find(PayloadId id) {
+        OriginQueue queue = getQueue(id.originSiteId());
+        return queue.incarnation == id.incarnation() ? queue.payloadsByCounter.get(id.counter()) : null;
+    }
+
+    void clear(int originSiteId) {
+        getQueue(originSiteId).clear();
+    }
+
+    /** Drops the payloads that are stable, and those of silent origins. */
+    void prune(OrderState stableState) {
+        for (OriginQueue queue : queues) {
+            if (site.getNanosSince(queue.lastAddedNanos) > EXPIRY_TIMEOUTS * site.failureTimeoutNanos) {
+                queue.clear();
+            } else if (queue.incarnation == stableState.getIncarnation(queue.originSiteId)) {
+                long stableCounter = stableState.getCounter(queue.originSiteId);
+                while (!queue.payloadsByCounter.isEmpty() && queue.payloadsByCounter.firstKey() <= stableCounter) {
+                    queue.removeFirst();
+                }
+            }
+        }
+    }
+
+    private OriginQueue getQueue(int originSiteId) {
+        OriginQueue queue = queuesById[originSiteId];
+        if (queue == null) {
+            queue = new OriginQueue(originSiteId);
+            queuesById[originSiteId] = queue;
+            queues.add(queue);
+        }
+        return queue;
+    }
+}

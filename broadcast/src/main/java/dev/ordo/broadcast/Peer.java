@@ -1,0 +1,151 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.Echo;
+import dev.ordo.broadcast.Message.Heartbeat;
+
+/** What this site knows of another site and of the link to it. Times are in protocol time. */
+final class Peer {
+    /** The round trip is the minimum over the last one or two windows of this many failure timeouts. */
+    private static final int ROUND_TRIP_WINDOW_TIMEOUTS = 5;
+
+    private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+    final int id;
+
+    SiteReport report = SiteReport.UNKNOWN;
+    /** The end of its log, by its last report or a later ack. */
+    LogPosition lastPosition = LogPosition.NONE;
+    /** The highest ack of any of its incarnations. */
+    LogPosition ack = LogPosition.NONE;
+    /** The highest view in which any of its incarnations voted for this site. */
+    long voteView;
+
+    /** When a frame from it last arrived, by any route. */
+    long heardNanos;
+    /** When a frame from it last arrived on the direct link. */
+    long heardDirectlyNanos;
+    /** When its last report arrived. */
+    long reportNanos;
+    /** When a report last said that it hears this site directly. */
+    long confirmedNanos;
+
+    /** The site that forwards frames to it, or 0. */
+    int relaySiteId;
+    /** Whether frames pass both ways, by any route. */
+    boolean isConnected;
+
+    boolean isLinkUp;
+    long linkFailureNanos;
+    /** Until when the direct link is avoided because it flaps. */
+    long avoidLinkUntilNanos;
+    /** Until when it is avoided as a source of log entries because a request failed. */
+    long avoidRepairUntilNanos;
+
+    private final LocalSite site;
+    private long incarnation;
+    private long reportSentNanos;
+    private Echo lastEcho = new Echo(0, 0, 0);
+    private long echoReceivedElapsedNanos;
+    private long windowStartNanos;
+    private long windowMinimumNanos = NO_SAMPLE;
+    private long previousWindowMinimumNanos = NO_SAMPLE;
+
+    Peer(int id, LocalSite site) {
+        this.id = id;
+        this.site = site;
+    }
+
+    SiteReport.Standing getStanding() {
+        return report.standing();
+    }
+
+    boolean isAlive() {
+        return site.isRecent(heardNanos);
+    }
+
+    /** Returns whether the direct link has worked both ways within the failure timeout. */
+    boolean isDirectlyConnected() {
+        return site.isRecent(heardDirectlyNanos) && site.isRecent(confirmedNanos);
+    }
+
+    /** Returns whether its acks can be expected. */
+    boolean canAck() {
+        return isConnected && getStanding().isVoting() && !getStanding().isDiskStalled();
+    }
+
+    /** Records a heartbeat, and returns false if a later one has already arrived. */
+    boolean recordHeartbeat(Heartbeat heartbeat, boolean isDirect) {
+        if (isDirect) {
+            measureRoundTrip(heartbeat);
+        }
+        if (heartbeat.incarnation() == incarnation && heartbeat.sentNanos() < reportSentNanos) {
+            return false;
+        }
+        incarnation = heartbeat.incarnation();
+        reportSentNanos = heartbeat.sentNanos();
+        report = heartbeat.report();
+        reportNanos = site.getNowNanos();
+        lastPosition = report.lastPosition();
+        if (report.hears(site.id)) {
+            confirmedNanos = reportNanos;
+        }
+        return true;
+    }
+
+    void recordAck(LogPosition position) {
+        if (position.isAfter(ack)) {
+            ack = position;
+            recordLastPosition(position);
+        }
+    }
+
+    void recordLastPosition(LogPosition position) {
+        lastPosition = position.isAfter(lastPosition) ? position : lastPosition;
+    }
+
+    BroadcastStatus.PeerStatus getStatus() {
+        return new BroadcastStatus.PeerStatus(
+                id,
+                isConnected,
+                relaySiteId,
+                getRoundTripNanos(),
+                getStanding().participation(),
+                getStanding().isDiskStalled(),
+                report.firstSeqno(),
+                lastPosition.seqno(),
+                report.appliedSeqno());
+    }
+
+    Echo createEcho() {
+        return new Echo(
+                lastEcho.incarnation(), lastEcho.sentNanos(), site.getElapsedNanos() - echoReceivedElapsedNanos);
+    }
+
+    /** Returns the recent minimum round trip of the direct link, or 0 if there is none. */
+    long getRoundTripNanos() {
+        long minimumNanos = Math.min(windowMinimumNanos, previousWindowMinimumNanos);
+        return minimumNanos == NO_SAMPLE || !isDirectlyConnected() ? 0 : minimumNanos;
+    }
+
+    /** Returns the round trip, or the failure timeout if there is no direct link. */
+    long estimateRoundTripNanos() {
+        long roundTripNanos = getRoundTripNanos();
+        return roundTripNanos == 0 ? site.failureTimeoutNanos : roundTripNanos;
+    }
+
+    private void measureRoundTrip(Heartbeat heartbeat) {
+        lastEcho = new Echo(heartbeat.incarnation(), heartbeat.sentNanos(), 0);
+        echoReceivedElapsedNanos = site.getElapsedNanos();
+        Echo echo = heartbeat.echo();
+        if (echo.incarnation() != site.incarnation) {
+            return;
+        }
+        if (site.getNanosSince(windowStartNanos) > ROUND_TRIP_WINDOW_TIMEOUTS * site.failureTimeoutNanos) {
+            windowStartNanos = site.getNowNanos();
+            previousWindowMinimumNanos = windowMinimumNanos;
+            windowMinimumNanos = NO_SAMPLE;
+        }
+        long sampleNanos = Math.max(1000, site.getElapsedNanos() - echo.sentNanos() - echo.heldNanos());
+        windowMinimumNanos = Math.min(windowMinimumNanos, sampleNanos);
+    }
+}

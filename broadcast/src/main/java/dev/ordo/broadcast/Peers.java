@@ -1,0 +1,189 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.Relayed;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other sites, and the routes to them. When a direct link fails in either direction, frames take one intermediate
+ * site. One is enough: the sequencer has direct links to a majority, so it shares a neighbor with every site that has.
+ */
+final class Peers {
+    /** A link that fails twice within this many failure timeouts is avoided for as long. */
+    private static final int FLAPPING_TIMEOUTS = 10;
+
+    private final LocalSite site;
+    private final Network network;
+    private final long linkTimeoutNanos;
+    private final @Nullable Peer[] peersById = new Peer[Configuration.MAX_SITE_ID + 1];
+    private final List<Peer> peers = new ArrayList<>();
+    private final WireWriter scratchWriter = new WireWriter(4096);
+
+    Peers(LocalSite site, Network network) {
+        this.site = site;
+        this.network = network;
+        this.linkTimeoutNanos = site.failureTimeoutNanos * 5 / 8;
+    }
+
+    Peer get(int siteId) {
+        Peer peer = peersById[siteId];
+        if (peer == null) {
+            peer = new Peer(siteId, site);
+            peersById[siteId] = peer;
+            peers.add(peer);
+            peers.sort(Comparator.comparingInt(known -> known.id));
+        }
+        return peer;
+    }
+
+    /** Returns every site that was ever configured or heard, by id. */
+    List<Peer> getAll() {
+        return peers;
+    }
+
+    /** Returns the {@link SiteSet} of the peers that satisfy the condition. */
+    long select(Predicate<Peer> condition) {
+        long siteSet = SiteSet.EMPTY;
+        for (Peer peer : peers) {
+            siteSet |= condition.test(peer) ? SiteSet.of(peer.id) : SiteSet.EMPTY;
+        }
+        return siteSet;
+    }
+
+    /** Returns the {@link SiteSet} of this site and the peers that satisfy the condition. */
+    long selectWithSelf(Predicate<Peer> condition) {
+        return select(condition) | SiteSet.of(site.id);
+    }
+
+    long getHeardSites() {
+        return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < linkTimeoutNanos);
+    }
+
+    /** Returns the round trips by site id, as in {@link SiteReport#roundTripMicros}. */
+    long[] getRoundTripMicros() {
+        long[] roundTripMicros = new long[peers.isEmpty() ? 0 : peers.getLast().id + 1];
+        for (Peer peer : peers) {
+            roundTripMicros[peer.id] = peer.getRoundTripNanos() / 1000;
+        }
+        return roundTripMicros;
+    }
+
+    void updateConfiguration(Configuration configuration) {
+        for (Configuration.Site member : configuration.sites()) {
+            if (member.id() != site.id) {
+                get(member.id());
+            }
+        }
+        network.updateConfiguration(configuration);
+    }
+
+    void updateRoutes() {
+        for (Peer peer : peers) {
+            boolean isLinkUp = isDirectRouteConfirmed(peer);
+            if (peer.isLinkUp && !isLinkUp) {
+                long flappingNanos = FLAPPING_TIMEOUTS * site.failureTimeoutNanos;
+                if (site.getNanosSince(peer.linkFailureNanos) < flappingNanos) {
+                    peer.avoidLinkUntilNanos = site.getNowNanos() + flappingNanos;
+                }
+                peer.linkFailureNanos = site.getNowNanos();
+            }
+            peer.isLinkUp = isLinkUp;
+        }
+        for (Peer peer : peers) {
+            peer.relaySiteId = isLinkReliable(peer) ? 0 : findRelay(peer);
+            peer.isConnected = peer.isAlive() && (peer.report.hears(site.id) || peer.relaySiteId != 0);
+        }
+    }
+
+    void send(Peer peer, Channel channel, Message message) {
+        sendFrame(peer, channel, MessageCodec.encode(message, scratchWriter));
+    }
+
+    /** Sends to the sites in {@code siteSet} that are alive. The others catch up from a log when they return. */
+    void sendToAll(long siteSet, Channel channel, Message message) {
+        byte[] frame = MessageCodec.encode(message, scratchWriter);
+        for (Peer peer : peers) {
+            if (SiteSet.contains(siteSet, peer.id) && peer.isAlive()) {
+                sendFrame(peer, channel, frame);
+            }
+        }
+    }
+
+    /** Sends on the direct link, to test it, and also through a relay if the link has failed. */
+    void sendHeartbeat(Peer peer, Message.Heartbeat heartbeat) {
+        byte[] frame = MessageCodec.encode(heartbeat, scratchWriter);
+        network.send(peer.id, Channel.CONTROL, frame);
+        if (peer.relaySiteId == 0) {
+            return;
+        }
+        sendFrame(peer, Channel.CONTROL, frame);
+        if (!hasFreshReport(peer)) {
+            // The relay is a guess, which one-way links can defeat. Try the other neighbors in turn.
+            Peer neighbor = peers.get(site.random.nextInt(peers.size()));
+            if (neighbor.isLinkUp && neighbor.id != peer.relaySiteId) {
+                sendThrough(neighbor.id, peer, Channel.CONTROL, frame);
+            }
+        }
+    }
+
+    /** Passes on a frame that holds a {@link Relayed} message for another site. */
+    void forward(Relayed relayed, byte[] frame) {
+        site.forwardedFrameCount++;
+        network.send(relayed.destinationSiteId(), relayed.channel(), frame);
+    }
+
+    private void sendFrame(Peer peer, Channel channel, byte[] frame) {
+        if (peer.relaySiteId == 0) {
+            network.send(peer.id, channel, frame);
+        } else {
+            sendThrough(peer.relaySiteId, peer, channel, frame);
+        }
+    }
+
+    private void sendThrough(int relaySiteId, Peer peer, Channel channel, byte[] frame) {
+        Relayed relayed = new Relayed(site.id, peer.id, channel, frame);
+        network.send(relaySiteId, channel, MessageCodec.encode(relayed, scratchWriter));
+    }
+
+    private boolean hasFreshReport(Peer peer) {
+        return site.getNanosSince(peer.reportNanos) < linkTimeoutNanos;
+    }
+
+    private boolean isDirectRouteConfirmed(Peer peer) {
+        return hasFreshReport(peer) && peer.report.hears(site.id);
+    }
+
+    private boolean isLinkReliable(Peer peer) {
+        return peer.isLinkUp && site.getNowNanos() >= peer.avoidLinkUntilNanos;
+    }
+
+    /** Returns the neighbor with the shortest path to the destination, or 0. Without its report, assumes symmetry. */
+    private int findRelay(Peer destination) {
+        int bestSiteId = 0;
+        long bestCostNanos = Long.MAX_VALUE;
+        for (Peer neighbor : peers) {
+            boolean reachesDestination = hasFreshReport(destination)
+                    ? destination.report.hears(neighbor.id)
+                    : neighbor.report.hears(destination.id);
+            if (neighbor.id == destination.id || !neighbor.isLinkUp || !reachesDestination) {
+                continue;
+            }
+            if (destination.isLinkUp && !isLinkReliable(neighbor)) {
+                continue;
+            }
+            long costNanos = neighbor.estimateRoundTripNanos()
+                    + Placement.estimateRoundTripNanos(
+                            neighbor.report.roundTripMicros(), destination.id, site.failureTimeoutNanos);
+            // Changing the relay reorders frames, so the current one is kept unless another is clearly better.
+            costNanos -= neighbor.id == destination.relaySiteId ? costNanos / 8 : 0;
+            if (costNanos < bestCostNanos) {
+                bestCostNanos = costNanos;
+                bestSiteId = neighbor.id;
+            }
+        }
+        return bestSiteId;
+    }
+}

@@ -1,0 +1,173 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.Handover;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the sequencer role to the site that minimizes the worst commit latency, and away from a site that must stop. */
+final class Placement {
+    /** A better site takes over after it has stayed better for this many failure timeouts. */
+    private static final int HYSTERESIS_TIMEOUTS = 25;
+
+    /** The least gain that justifies a handover, as a fraction of the failure timeout: 4 ms by default. */
+    private static final int MIN_GAIN_DIVISOR = 100;
+
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final Election election;
+    private final Sequencer sequencer;
+    private long evaluatedNanos;
+    /** The stable seqno at the last evaluation, and at the one before it. */
+    private long sampledStableSeqno;
+
+    private long earlierStableSeqno;
+    private long advertisedCostMillis;
+    /** When this site was last the best sequencer, or was not the sequencer. */
+    private long wellPlacedNanos;
+
+    private long handoverNanos;
+
+    Placement(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Sequencer sequencer) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.election = election;
+        this.sequencer = sequencer;
+    }
+
+    /** Returns the round trip in a {@link SiteReport#roundTripMicros}, or {@code unknownNanos} if it has none. */
+    static long estimateRoundTripNanos(long[] roundTripMicros, int siteId, long unknownNanos) {
+        return siteId < roundTripMicros.length && roundTripMicros[siteId] != 0
+                ? roundTripMicros[siteId] * 1000
+                : unknownNanos;
+    }
+
+    long getAdvertisedCostMillis() {
+        return advertisedCostMillis;
+    }
+
+    /** Returns whether the peer acks the current view, and lags by no more than about a failure timeout. */
+    boolean isCurrent(Peer peer) {
+        return peer.canAck() && peer.ack.view() == election.getView() && peer.ack.seqno() >= earlierStableSeqno;
+    }
+
+    void runTimers(boolean isShuttingDown) {
+        if (isShuttingDown) {
+            handOver(View.Reason.SHUTDOWN);
+        } else if (disk.isStalled()) {
+            handOver(View.Reason.DISK_STALLED);
+        }
+        if (election.getRole() != Role.SEQUENCER) {
+            wellPlacedNanos = site.getNowNanos();
+        }
+        if (!site.isRecent(evaluatedNanos)) {
+            evaluatedNanos = site.getNowNanos();
+            earlierStableSeqno = sampledStableSeqno;
+            sampledStableSeqno = log.getStableSeqno();
+            evaluate();
+        }
+    }
+
+    /** Asks the best other site to take over. Ordering resumes if it fails to. */
+    void handOver(View.Reason reason) {
+        long retryNanos = (reason == View.Reason.SHUTDOWN ? 1 : 3) * site.failureTimeoutNanos;
+        if (!sequencer.isOrdering() || site.getNanosSince(handoverNanos) < retryNanos) {
+            return;
+        }
+        Peer successor = findSuccessor();
+        if (successor != null) {
+            handoverNanos = site.getNowNanos();
+            sequencer.pause(site.failureTimeoutNanos);
+            peers.send(successor, Channel.CONTROL, new Handover(log.getLastPosition(), reason));
+        }
+    }
+
+    private void evaluate() {
+        if (!hearsSequencer()) {
+            return; // All sites must rank the candidates by the same costs, so none changes during an election.
+        }
+        long costNanos = computeCostNanos(site.id);
+        long minGainNanos = site.failureTimeoutNanos / MIN_GAIN_DIVISOR;
+        if (Math.abs(costNanos - advertisedCostMillis * NANOS_PER_MILLI) > minGainNanos / 2) {
+            advertisedCostMillis = costNanos / NANOS_PER_MILLI;
+        }
+        Peer successor = sequencer.isOrdering() ? findSuccessor() : null;
+        if (successor == null || computeCostNanos(successor.id) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
+            wellPlacedNanos = site.getNowNanos();
+        } else if (site.getNanosSince(wellPlacedNanos) >= HYSTERESIS_TIMEOUTS * site.failureTimeoutNanos) {
+            wellPlacedNanos = site.getNowNanos();
+            handOver(View.Reason.PLACEMENT);
+        }
+    }
+
+    private boolean hearsSequencer() {
+        int sequencerId = election.getSequencerId();
+        return sequencerId == site.id
+                || (sequencerId != 0
+                        && site.getNanosSince(peers.get(sequencerId).heardNanos)
+                                < 2 * site.settings.getHeartbeatIntervalNanos());
+    }
+
+    private @Nullable Peer findSuccessor() {
+        Peer successor = null;
+        long bestCostNanos = Long.MAX_VALUE;
+        for (Peer peer : peers.getAll()) {
+            if (SiteSet.contains(log.getVoterSet(), peer.id)
+                    && peer.getStanding().isEligible()
+                    && isCurrent(peer)) {
+                long costNanos = computeCostNanos(peer.id);
+                if (costNanos < bestCostNanos) {
+                    bestCostNanos = costNanos;
+                    successor = peer;
+                }
+            }
+        }
+        return successor;
+    }
+
+    /**
+     * Returns the worst origin's commit latency under this sequencer: the delay to the sequencer, and from there through
+     * a majority back to the origin. A tenth of the mean is added to break ties.
+     */
+    private long computeCostNanos(int sequencerId) {
+        long[] ownRoundTripMicros = peers.getRoundTripMicros();
+        long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet();
+        int[] voterIds = SiteSet.toList(memberSet & log.getVoterSet()).stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
+        int quorumSize = Long.bitCount(log.getVoterSet()) / 2 + 1;
+        if (voterIds.length < quorumSize) {
+            return site.failureTimeoutNanos;
+        }
+        long[] ackDelaysNanos = new long[voterIds.length];
+        long worstNanos = 0;
+        long totalNanos = 0;
+        for (int originId : SiteSet.toList(memberSet)) {
+            for (int index = 0; index < voterIds.length; index++) {
+                ackDelaysNanos[index] = estimateDelayNanos(sequencerId, voterIds[index], ownRoundTripMicros)
+                        + estimateDelayNanos(voterIds[index], originId, ownRoundTripMicros);
+            }
+            Arrays.sort(ackDelaysNanos);
+            long latencyNanos =
+                    estimateDelayNanos(originId, sequencerId, ownRoundTripMicros) + ackDelaysNanos[quorumSize - 1];
+            worstNanos = Math.max(worstNanos, latencyNanos);
+            totalNanos += latencyNanos;
+        }
+        return worstNanos + totalNanos / Long.bitCount(memberSet) / 10;
+    }
+
+    private long estimateDelayNanos(int sourceId, int destinationId, long[] ownRoundTripMicros) {
+        if (sourceId == destinationId) {
+            return 0;
+        }
+        long[] roundTripMicros = sourceId == site.id
+                ? ownRoundTripMicros
+                : peers.get(sourceId).report.roundTripMicros();
+        return estimateRoundTripNanos(roundTripMicros, destinationId, site.failureTimeoutNanos) / 2;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.InlineBody;
+import dev.ordo.broadcast.Message.Order;
+import dev.ordo.broadcast.Message.OrderItem;
+import dev.ordo.broadcast.Message.PayloadId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sequencer's side of ordering: it appends entries to its log and announces their seqnos. */
+final class Sequencer {
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final DiskQueue disk;
+    private final PayloadPool pool;
+    private final Election election;
+    private long assignedNanos;
+    private long pausedUntilNanos;
+
+    Sequencer(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, PayloadPool pool, Election election) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.disk = disk;
+        this.pool = pool;
+        this.election = election;
+    }
+
+    /** Returns whether this site is the sequencer, has appended its view's entry, and is not handing the role over. */
+    boolean isOrdering() {
+        return election.getRole() == Role.SEQUENCER
+                && log.getLastView() == election.getView()
+                && site.getNowNanos() >= pausedUntilNanos;
+    }
+
+    /** Appends nothing for a while, so that a successor can hold the whole log. */
+    void pause(long durationNanos) {
+        pausedUntilNanos = site.getNowNanos() + durationNanos;
+    }
+
+    /** Appends the first entry of the view that this site has won. */
+    void startView(List<Integer> memberSiteIds, View.Reason reason) {
+        pausedUntilNanos = 0;
+        order(new View(log.getLastView(), site.id, memberSiteIds, reason));
+    }
+
+    /** Orders a body that is not a payload, at once. */
+    void order(Entry.Body body) {
+        long stableSeqno = log.getStableSeqno();
+        append(body, stableSeqno);
+        announce(stableSeqno, List.of(new InlineBody(body)), Channel.CONTROL);
+    }
+
+    /** Orders the payloads that are ready. Returns the nanoseconds until it should be called again. */
+    long flush() {
+        if (!isOrdering()) {
+            return Long.MAX_VALUE;
+        }
+        long remainingNanos = site.settings.coalescingNanos() - site.getNanosSince(assignedNanos);
+        if (remainingNanos > 0) {
+            return remainingNanos;
+        }
+        boolean hasMore = true;
+        while (hasMore) {
+            hasMore = orderBatch();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Takes one payload from each origin in turn. Returns whether the batch was closed because it was full. */
+    private boolean orderBatch() {
+        boolean relayPayloads = site.settings.relayPayloads();
+        long stableSeqno = log.getStableSeqno();
+        List<OrderItem> items = new ArrayList<>();
+        List<PayloadPool.OriginQueue> queues = pool.getQueues();
+        long batchBytes = 0;
+        int queueIndex = (int) (log.getLastSeqno() % Math.max(1, queues.size()));
+        for (int idleCount = 0; idleCount < queues.size() && batchBytes < site.settings.getMaxBatchBytes(); ) {
+            Payload payload = hasCapacity() ? queues.get(queueIndex).findNext(log.getLastState()) : null;
+            queueIndex = (queueIndex + 1) % queues.size();
+            if (payload == null || !SiteSet.contains(log.getRecipientSet(), payload.originSiteId())) {
+                idleCount++;
+                continue;
+            }
+            idleCount = 0;
+            append(payload, stableSeqno);
+            items.add(relayPayloads ? new InlineBody(payload) : PayloadId.of(payload));
+            batchBytes += Entry.estimateBytes(payload);
+        }
+        if (!items.isEmpty()) {
+            assignedNanos = site.getNowNanos();
+            announce(stableSeqno, items, relayPayloads ? Channel.PAYLOAD : Channel.CONTROL);
+        }
+        return batchBytes >= site.settings.getMaxBatchBytes();
+    }
+
+    private boolean hasCapacity() {
+        return disk.hasCapacity() && log.getUnstableBytes() < site.settings.getMaxLogBufferBytes();
+    }
+
+    private void append(Entry.Body body, long stableSeqno) {
+        log.append(new Entry(log.getLastSeqno() + 1, election.getView(), stableSeqno, body));
+    }
+
+    private void announce(long stableSeqno, List<OrderItem> items, Channel channel) {
+        long firstSeqno = log.getLastSeqno() - items.size() + 1;
+        peers.sendToAll(log.getRecipientSet(), channel, new Order(election.getView(), firstSeqno, stableSeqno, items));
+    }
+}

@@ -1,0 +1,54 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+
+/**
+ * What a site tells all others about itself in each heartbeat.
+ *
+ * @param heardSites the {@link SiteSet} that it hears on direct links
+ * @param placementCostMillis its commit latency as sequencer, which ranks candidates
+ * @param roundTripMicros by site id; 0 where there is no direct link
+ */
+record SiteReport(
+        Standing standing,
+        long heardSites,
+        long firstSeqno,
+        LogPosition lastPosition,
+        LogPosition stablePosition,
+        LogPosition ack,
+        long appliedSeqno,
+        long placementCostMillis,
+        long[] roundTripMicros) {
+    static final SiteReport UNKNOWN = new SiteReport(
+            new Standing(0, Role.FOLLOWER, Participation.REJOINING, false, false, false, false, false),
+            SiteSet.EMPTY,
+            0,
+            LogPosition.NONE,
+            LogPosition.NONE,
+            LogPosition.NONE,
+            0,
+            0,
+            new long[0]);
+
+    /**
+     * The part of a report whose change is announced at once.
+     *
+     * @param isVoting whether it votes and acks
+     * @param isEligible whether it could be the sequencer
+     * @param seeksSequencer its pre-vote: it knows no working sequencer, and waits for no candidate
+     * @param seesProgress whether its sequencer has a majority that can ack
+     */
+    record Standing(
+            long view,
+            Role role,
+            Participation participation,
+            boolean isVoting,
+            boolean isDiskStalled,
+            boolean isEligible,
+            boolean seeksSequencer,
+            boolean seesProgress) {}
+
+    boolean hears(int siteId) {
+        return SiteSet.contains(heardSites, siteId);
+    }
+}
