@@ -29,6 +29,10 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
     <!-- Pins the time zone database. A new version can change the results of replayed statements. -->
     <dependency>
       <groupId>joda-time</groupId>

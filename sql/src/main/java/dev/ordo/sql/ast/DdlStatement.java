@@ -172,6 +172,6 @@ public sealed interface DdlStatement extends Statement {
     /** GRANT or REVOKE of role membership. */
     record ChangeMembership(boolean isGrant, List<String> roles, List<String> members) implements DdlStatement {}
 
-    /** VACUUM, ANALYZE, REINDEX or LOCK TABLE, which only check that the tables exist. */
+    /** VACUUM, ANALYZE or LOCK TABLE, which only check that the tables exist. */
     record Maintenance(String commandTag, List<QualifiedName> tables) implements DdlStatement {}
 }

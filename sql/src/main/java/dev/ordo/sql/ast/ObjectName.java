@@ -15,6 +15,9 @@ public record ObjectName(
         QualifiedName name,
         @Nullable String memberName,
         @Nullable List<TypeName> argumentTypes) {
+    /** The role name that stands for CURRENT_USER. No identifier is empty. */
+    public static final String CURRENT_ROLE = "";
+
     public ObjectName(Kind kind, QualifiedName name) {
         this(kind, name, null, null);
     }

@@ -1,0 +1,119 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What one role may do under one catalog. A superuser may do everything, and an owner has all
+ * privileges on the object. The {@code check} methods throw 42501.
+ */
+public final class AccessControl {
+    private final Catalog catalog;
+    private final Role role;
+    /** The role itself, PUBLIC, and all roles that it is a direct or indirect member of. */
+    private final Set<Integer> roleOids = new HashSet<>(Set.of(Role.PUBLIC_OID));
+
+    public AccessControl(Catalog catalog, Role role) {
+        this.catalog = catalog;
+        this.role = role;
+        Deque<Integer> pendingOids = new ArrayDeque<>(List.of(role.oid()));
+        while (!pendingOids.isEmpty()) {
+            int oid = pendingOids.remove();
+            if (roleOids.add(oid)) {
+                pendingOids.addAll(catalog.getRole(oid).memberOf());
+            }
+        }
+    }
+
+    /** Returns the word for the kind of {@code object} in messages. */
+    public static String describeKind(SchemaObject object) {
+        return switch (object) {
+            case Table _, SystemRelation _ -> "table";
+            case View _ -> "view";
+            case Sequence _ -> "sequence";
+            case EnumDefinition _ -> "type";
+            case Routine routine -> routine.isProcedure() ? "procedure" : "function";
+        };
+    }
+
+    public Role getRole() {
+        return role;
+    }
+
+    /** Returns whether the role is {@code roleOid} or a direct or indirect member of it. */
+    public boolean isMemberOf(int roleOid) {
+        return roleOids.contains(roleOid);
+    }
+
+    /** Returns whether the role has the privileges of {@code roleOid}. */
+    public boolean canActAs(int roleOid) {
+        return role.isSuperuser() || isMemberOf(roleOid);
+    }
+
+    public boolean hasPrivilege(SchemaObject object, Privilege privilege) {
+        return canActAs(object.header().ownerOid()) || isGranted(object.header().grants(), privilege);
+    }
+
+    public boolean hasPrivilege(Schema schema, Privilege privilege) {
+        return canActAs(schema.ownerOid()) || isGranted(schema.grants(), privilege);
+    }
+
+    private boolean isGranted(List<Grant> grants, Privilege privilege) {
+        for (Grant grant : grants) {
+            if (grant.privilege() == privilege && isMemberOf(grant.granteeOid())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Checks {@code privilege} on {@code object}, and USAGE on its schema. */
+    public void checkPrivilege(SchemaObject object, Privilege privilege) {
+        checkPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+        if (!hasPrivilege(object, privilege)) {
+            throw createError("permission denied for " + describeKind(object) + " " + object.name());
+        }
+    }
+
+    public void checkPrivilege(Schema schema, Privilege privilege) {
+        if (!hasPrivilege(schema, privilege)) {
+            throw createError("permission denied for schema " + schema.name());
+        }
+    }
+
+    /** Checks that the role may alter or drop {@code object}. Nobody may alter a system relation. */
+    public void checkOwner(SchemaObject object) {
+        if (object instanceof SystemRelation) {
+            throw createError("permission denied: \"" + object.name() + "\" is a system catalog");
+        }
+        if (!canActAs(object.header().ownerOid())) {
+            throw createError("must be owner of " + describeKind(object) + " " + object.name());
+        }
+    }
+
+    /** Checks that the role may alter or drop {@code schema}. Nobody may alter a system schema. */
+    public void checkOwner(Schema schema) {
+        if (schema.isSystem()) {
+            throw createError("permission denied: \"" + schema.name() + "\" is a system schema");
+        }
+        if (!canActAs(schema.ownerOid())) {
+            throw createError("must be owner of schema " + schema.name());
+        }
+    }
+
+    /** Checks that the role is an administrator; {@code action} completes "must be superuser to". */
+    public void checkSuperuser(String action) {
+        if (!role.isSuperuser()) {
+            throw createError("must be superuser to " + action);
+        }
+    }
+
+    private static SqlException createError(String message) {
+        return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+    }
+}

@@ -1,0 +1,302 @@
+package dev.ordo.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the catalog. Lists of objects are in oid order.
+ *
+ * <p>A {@code searchPath} is a list of schema names, as {@link #expandSearchPath} returns it. Names
+ * of schemas that do not exist are ignored, and pg_catalog comes first unless it is listed.
+ */
+public final class Catalog {
+    /** The name of the only database. */
+    public static final String DATABASE_NAME = "ordo";
+
+    private static final Set<String> UNSUPPORTED_TYPE_NAMES = Set.of(
+            "timetz",
+            "money",
+            "bit",
+            "varbit",
+            "inet",
+            "cidr",
+            "macaddr",
+            "xml",
+            "point",
+            "line",
+            "box",
+            "polygon",
+            "circle",
+            "tsvector",
+            "tsquery",
+            "jsonpath",
+            "int4range",
+            "int8range",
+            "numrange",
+            "tsrange",
+            "tstzrange",
+            "daterange",
+            "refcursor");
+
+    private record ScopedName(int schemaOid, String name) {}
+
+    private record CommentTarget(int objectOid, int columnId) {}
+
+    private final CatalogVersion version;
+    private final List<CatalogObject> objects;
+    private final Map<Integer, CatalogObject> objectsByOid = new HashMap<>();
+    private final Map<String, Schema> schemasByName = new HashMap<>();
+    private final Map<String, Role> rolesByName = new HashMap<>();
+    private final Map<ScopedName, Relation> relationsByName = new HashMap<>();
+    private final Map<ScopedName, TableIndex> indexesByName = new HashMap<>();
+    private final Map<Integer, TableIndex> indexesByOid = new HashMap<>();
+    private final Map<ScopedName, EnumDefinition> enumsByName = new HashMap<>();
+    private final Map<ScopedName, List<Routine>> routinesByName = new HashMap<>();
+    private final Map<Integer, List<ForeignKey>> foreignKeysByReferencedTable = new HashMap<>();
+    private final Map<CommentTarget, Comment> comments = new HashMap<>();
+
+    Catalog(CatalogVersion version, Collection<CatalogObject> objects) {
+        this.version = version;
+        this.objects = objects.stream()
+                .sorted(Comparator.comparingInt(CatalogObject::oid))
+                .toList();
+        this.objects.forEach(this::addObject);
+    }
+
+    private void addObject(CatalogObject object) {
+        objectsByOid.put(object.oid(), object);
+        switch (object) {
+            case Schema schema -> schemasByName.put(schema.name(), schema);
+            case Role role -> rolesByName.put(role.name(), role);
+            case Relation relation -> relationsByName.put(getScopedName(relation), relation);
+            case EnumDefinition definition -> enumsByName.put(getScopedName(definition), definition);
+            case Routine routine ->
+                routinesByName
+                        .computeIfAbsent(getScopedName(routine), _ -> new ArrayList<>())
+                        .add(routine);
+            case Comment comment -> comments.put(new CommentTarget(comment.objectOid(), comment.columnId()), comment);
+            case SchemaChange _ -> {}
+        }
+        if (object instanceof Table table) {
+            for (Index index : table.indexes()) {
+                TableIndex tableIndex = new TableIndex(table, index);
+                indexesByName.put(new ScopedName(table.schemaOid(), index.name()), tableIndex);
+                indexesByOid.put(index.oid(), tableIndex);
+            }
+            for (ForeignKey key : table.foreignKeys()) {
+                foreignKeysByReferencedTable
+                        .computeIfAbsent(key.referencedTableOid(), _ -> new ArrayList<>())
+                        .add(key);
+            }
+        }
+    }
+
+    private static ScopedName getScopedName(SchemaObject object) {
+        return new ScopedName(object.schemaOid(), object.name());
+    }
+
+    /** Returns {@code setting} with {@code $user} replaced by {@code roleName}. */
+    public static List<String> expandSearchPath(List<String> setting, String roleName) {
+        return setting.stream()
+                .map(name -> name.equals("$user") ? roleName : name)
+                .toList();
+    }
+
+    /** Returns the version, which identifies this catalog among all catalogs of the cluster. */
+    public CatalogVersion getVersion() {
+        return version;
+    }
+
+    /** Returns all objects of {@code kind}. */
+    public <T> List<T> getObjects(Class<T> kind) {
+        return objects.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    public @Nullable CatalogObject findObject(int oid) {
+        return objectsByOid.get(oid);
+    }
+
+    /** Returns the object with {@code oid}, which exists and is of {@code kind}. */
+    public <T> T getObject(int oid, Class<T> kind) {
+        return kind.cast(requireNonNull(objectsByOid.get(oid), () -> "the catalog has no object with oid=" + oid));
+    }
+
+    public Table getTable(int oid) {
+        return getObject(oid, Table.class);
+    }
+
+    public Schema getSchema(int oid) {
+        return getObject(oid, Schema.class);
+    }
+
+    public @Nullable Schema findSchema(String name) {
+        return schemasByName.get(name);
+    }
+
+    /** Returns the schema called {@code name}, or throws 3F000. */
+    public Schema getSchema(String name) {
+        Schema schema = findSchema(name);
+        if (schema == null) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+        }
+        return schema;
+    }
+
+    public Role getRole(int oid) {
+        return getObject(oid, Role.class);
+    }
+
+    public @Nullable Role findRole(String name) {
+        return rolesByName.get(name);
+    }
+
+    /** Returns the role called {@code name}, or throws 42704. */
+    public Role getRole(String name) {
+        Role role = findRole(name);
+        if (role == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+        }
+        return role;
+    }
+
+    /** Returns the existing schemas in which {@code name} is looked up, in order. */
+    public List<Schema> getCandidateSchemas(QualifiedName name, List<String> searchPath) {
+        List<Schema> schemas = new ArrayList<>();
+        if (name.schema() == null && !searchPath.contains("pg_catalog")) {
+            schemas.add(getSchema(Schema.PG_CATALOG_OID));
+        }
+        for (String schemaName : name.schema() == null ? searchPath : List.of(name.schema())) {
+            Schema schema = findSchema(schemaName);
+            if (schema != null && !schemas.contains(schema)) {
+                schemas.add(schema);
+            }
+        }
+        return schemas;
+    }
+
+    private <T> @Nullable T findByName(Map<ScopedName, T> objectsByName, QualifiedName name, List<String> searchPath) {
+        for (Schema schema : getCandidateSchemas(name, searchPath)) {
+            T object = objectsByName.get(new ScopedName(schema.oid(), name.name()));
+            if (object != null) {
+                return object;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Relation findRelation(QualifiedName name, List<String> searchPath) {
+        return findByName(relationsByName, name, searchPath);
+    }
+
+    /** Returns the table, view or sequence called {@code name}, or throws 42P01. */
+    public Relation getRelation(QualifiedName name, List<String> searchPath) {
+        Relation relation = findRelation(name, searchPath);
+        if (relation == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
+                    .withPosition(name.position().toErrorPosition());
+        }
+        return relation;
+    }
+
+    public @Nullable TableIndex findIndex(QualifiedName name, List<String> searchPath) {
+        return findByName(indexesByName, name, searchPath);
+    }
+
+    public @Nullable TableIndex findIndex(int oid) {
+        return indexesByOid.get(oid);
+    }
+
+    /** Returns whether a relation or an index of the schema is called {@code name}. */
+    public boolean hasRelationName(int schemaOid, String name) {
+        ScopedName scopedName = new ScopedName(schemaOid, name);
+        return relationsByName.containsKey(scopedName) || indexesByName.containsKey(scopedName);
+    }
+
+    /** Returns the foreign keys that refer to the table, its own included. */
+    public List<ForeignKey> getReferencingKeys(int tableOid) {
+        return List.copyOf(foreignKeysByReferencedTable.getOrDefault(tableOid, List.of()));
+    }
+
+    /** Returns the functions and procedures called {@code name}, in search path order. */
+    public List<Routine> getRoutines(QualifiedName name, List<String> searchPath) {
+        List<Routine> routines = new ArrayList<>();
+        for (Schema schema : getCandidateSchemas(name, searchPath)) {
+            routines.addAll(routinesByName.getOrDefault(new ScopedName(schema.oid(), name.name()), List.of()));
+        }
+        return routines;
+    }
+
+    public @Nullable EnumDefinition findEnum(QualifiedName name, List<String> searchPath) {
+        return findByName(enumsByName, name, searchPath);
+    }
+
+    /** Returns the built-in, enum or enum array type with {@code oid}, or null. */
+    public @Nullable SqlType findType(int oid) {
+        if (findObject(oid) instanceof EnumDefinition definition) {
+            return definition.toType();
+        }
+        // An enum's array type has the oid that follows the enum's.
+        if (findObject(oid - 1) instanceof EnumDefinition definition && definition.arrayOid() == oid) {
+            return definition.toType().arrayType();
+        }
+        return Types.findByOid(oid);
+    }
+
+    /** Returns the type called {@code typeName}, with its modifiers, or null. */
+    public @Nullable SqlType findType(TypeName typeName, List<String> searchPath) {
+        QualifiedName name = typeName.name();
+        SqlType type =
+                name.schema() == null || name.schema().equals("pg_catalog") ? Types.findByName(name.name()) : null;
+        if (type == null) {
+            EnumDefinition definition = findEnum(name, searchPath);
+            if (definition == null) {
+                return null;
+            }
+            type = definition.toType();
+        }
+        type = Types.applyModifiers(type, typeName.modifiers());
+        return typeName.isArray() ? type.arrayType() : type;
+    }
+
+    /** Returns the type called {@code typeName}, with its modifiers, or throws 42704 or 0A000. */
+    public SqlType getType(TypeName typeName, List<String> searchPath) {
+        SqlType type = findType(typeName, searchPath);
+        if (type != null) {
+            return type;
+        }
+        QualifiedName name = typeName.name();
+        SqlException error;
+        if (UNSUPPORTED_TYPE_NAMES.contains(name.name())) {
+            error = SqlException.unsupported("the type " + name.name());
+        } else if (findRelation(name, searchPath) != null) {
+            error = SqlException.unsupported("the row type of \"" + name + "\" in this context");
+        } else {
+            error = new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+        }
+        throw error.withPosition(name.position().toErrorPosition());
+    }
+
+    /** Returns the comment on a column, or on the object itself if {@code columnId} is 0. */
+    public @Nullable Comment findComment(int objectOid, int columnId) {
+        return comments.get(new CommentTarget(objectOid, columnId));
+    }
+
+    /** Returns the name of {@code object} with its schema. */
+    public QualifiedName getQualifiedName(SchemaObject object) {
+        return new QualifiedName(getSchema(object.schemaOid()).name(), object.name());
+    }
+}

@@ -1,0 +1,113 @@
+package dev.ordo.sql.catalog;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.google.common.primitives.Bytes;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The stored form of a catalog object: a byte for its kind, then its record components as JSON. A
+ * type is stored as {@code [oid, modifier]} and an expression as its text. Component names are thus
+ * part of the format that {@link CatalogVersion} numbers.
+ */
+final class CatalogCodec {
+    /** Indexed by the kind byte. */
+    private static final List<Class<? extends CatalogObject>> KINDS = List.of(
+            EnumDefinition.class,
+            Role.class,
+            Schema.class,
+            Table.class,
+            View.class,
+            Sequence.class,
+            Routine.class,
+            Comment.class,
+            SchemaChange.class);
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .addModule(new SimpleModule()
+                    .addSerializer(SqlType.class, new TypeSerializer())
+                    .addDeserializer(SqlType.class, new TypeDeserializer())
+                    .addSerializer(SourceExpression.class, new ExpressionSerializer())
+                    .addDeserializer(SourceExpression.class, new ExpressionDeserializer()))
+            .build();
+
+    private CatalogCodec() {}
+
+    static byte[] encode(CatalogObject object) {
+        try {
+            return Bytes.concat(new byte[] {(byte) KINDS.indexOf(object.getClass())}, MAPPER.writeValueAsBytes(object));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot encode the catalog object with oid=" + object.oid(), e);
+        }
+    }
+
+    static boolean isEnum(byte[] value) {
+        return KINDS.get(value[0]) == EnumDefinition.class;
+    }
+
+    /** Decodes {@code value}, whose enum and enum array types are in {@code enumTypesByOid}. */
+    static CatalogObject decode(byte[] value, Map<Integer, SqlType> enumTypesByOid) {
+        try {
+            return MAPPER.readerFor(KINDS.get(value[0]))
+                    .withAttribute(SqlType.class, enumTypesByOid)
+                    .readValue(value, 1, value.length - 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot decode a catalog object of kind=" + value[0], e);
+        }
+    }
+
+    private static final class TypeSerializer extends JsonSerializer<SqlType> {
+        @Override
+        public void serialize(SqlType type, JsonGenerator output, SerializerProvider provider) throws IOException {
+            output.writeArray(new int[] {type.oid(), type.modifier()}, 0, 2);
+        }
+    }
+
+    private static final class TypeDeserializer extends JsonDeserializer<SqlType> {
+        @Override
+        public SqlType deserialize(JsonParser input, DeserializationContext context) throws IOException {
+            int[] fields = context.readValue(input, int[].class);
+            SqlType type = Types.findByOid(fields[0]);
+            if (type == null) {
+                type = (SqlType) ((Map<?, ?>) context.getAttribute(SqlType.class)).get(fields[0]);
+            }
+            return Objects.requireNonNull(type, () -> "the catalog has no type with oid=" + fields[0])
+                    .withModifier(fields[1]);
+        }
+    }
+
+    private static final class ExpressionSerializer extends JsonSerializer<SourceExpression> {
+        @Override
+        public void serialize(SourceExpression expression, JsonGenerator output, SerializerProvider provider)
+                throws IOException {
+            output.writeString(expression.text());
+        }
+    }
+
+    private static final class ExpressionDeserializer extends JsonDeserializer<SourceExpression> {
+        @Override
+        public SourceExpression deserialize(JsonParser input, DeserializationContext context) throws IOException {
+            return Parser.parseExpression(input.getText());
+        }
+    }
+}

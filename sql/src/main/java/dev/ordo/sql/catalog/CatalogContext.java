@@ -1,0 +1,16 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.function.FunctionContext;
+import java.util.List;
+
+/** The context in which functions that read the catalog are called. */
+public interface CatalogContext extends FunctionContext {
+    /** Returns the statement's catalog. */
+    Catalog getCatalog();
+
+    /** Returns the search path, with {@code $user} expanded. */
+    List<String> getExpandedSearchPath();
+
+    /** Returns the role whose privileges apply. */
+    String getRoleName();
+}

@@ -1,0 +1,44 @@
+package dev.ordo.sql.catalog;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The catalog's part of the keyspace: the keys whose first byte is 0x01. */
+public final class CatalogKeys {
+    private static final byte PREFIX = 1;
+    private static final byte OBJECT = 1;
+    private static final byte SEQUENCE_COUNTER = 2;
+    private static final byte SCHEMA_CHANGE_PROGRESS = 3;
+
+    static final byte[] VERSION = {PREFIX, 0};
+    static final byte[] OBJECTS_START = {PREFIX, OBJECT};
+    static final byte[] OBJECTS_END = {PREFIX, OBJECT + 1};
+
+    private CatalogKeys() {}
+
+    /** Returns whether {@code key} is the one that every statement reads and every catalog change writes. */
+    public static boolean isVersionKey(byte[] key) {
+        return Arrays.equals(key, VERSION);
+    }
+
+    /** Returns the key that records how far the {@link SchemaChange} with {@code oid} has come. */
+    public static byte[] encodeProgressKey(int oid) {
+        return encodeKey(SCHEMA_CHANGE_PROGRESS, oid);
+    }
+
+    static byte[] encodeObjectKey(int oid) {
+        return encodeKey(OBJECT, oid);
+    }
+
+    static byte[] encodeCounterKey(int sequenceOid) {
+        return encodeKey(SEQUENCE_COUNTER, sequenceOid);
+    }
+
+    private static byte[] encodeKey(byte kind, int oid) {
+        return ByteBuffer.allocate(2 + Integer.BYTES)
+                .put(PREFIX)
+                .put(kind)
+                .putInt(oid)
+                .array();
+    }
+}

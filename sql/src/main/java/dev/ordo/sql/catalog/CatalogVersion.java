@@ -1,0 +1,50 @@
+package dev.ordo.sql.catalog;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+
+/**
+ * The value of the catalog's version key. The digest is chained over all changes, so equal versions
+ * denote equal catalogs, uncommitted ones too.
+ */
+public record CatalogVersion(HashCode digest, int nextOid, int nextStorageId) {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int DIGEST_BYTES = 32;
+    private static final int FIRST_USER_OID = 16_384;
+
+    static final CatalogVersion INITIAL =
+            new CatalogVersion(HashCode.fromBytes(new byte[DIGEST_BYTES]), FIRST_USER_OID, 1);
+
+    /** Returns the version after {@code value} was stored under {@code key}; an empty value is a deletion. */
+    CatalogVersion withChange(byte[] key, byte[] value) {
+        HashCode newDigest = Hashing.sha256()
+                .newHasher()
+                .putBytes(digest.asBytes())
+                .putBytes(key)
+                .putBytes(value)
+                .hash();
+        return new CatalogVersion(newDigest, nextOid, nextStorageId);
+    }
+
+    byte[] encode() {
+        return ByteBuffer.allocate(1 + DIGEST_BYTES + 2 * Integer.BYTES)
+                .put(FORMAT_VERSION)
+                .put(digest.asBytes())
+                .putInt(nextOid)
+                .putInt(nextStorageId)
+                .array();
+    }
+
+    static CatalogVersion decode(byte[] value) {
+        ByteBuffer buffer = ByteBuffer.wrap(value);
+        byte formatVersion = buffer.get();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException("unknown catalog format: formatVersion=%d, supportedVersion=%d"
+                    .formatted(formatVersion, FORMAT_VERSION));
+        }
+        byte[] digest = new byte[DIGEST_BYTES];
+        buffer.get(digest);
+        return new CatalogVersion(HashCode.fromBytes(digest), buffer.getInt(), buffer.getInt());
+    }
+}

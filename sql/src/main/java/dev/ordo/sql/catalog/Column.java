@@ -1,0 +1,61 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column.
+ *
+ * @param id counted from 1 within the relation; stable, and not reused after DROP COLUMN
+ * @param defaultValue for an identity or serial column, a call of nextval
+ * @param generation the expression of a stored generated column
+ * @param missingValue in text format, the value of the column in rows stored before ADD COLUMN;
+ *     null for NULL
+ */
+public record Column(
+        int id,
+        String name,
+        SqlType type,
+        boolean notNull,
+        @Nullable SourceExpression defaultValue,
+        @Nullable SourceExpression generation,
+        Identity identity,
+        @Nullable String missingValue) {
+
+    /** Whether a column is an identity column, and of which kind. */
+    public enum Identity {
+        NONE,
+        ALWAYS,
+        BY_DEFAULT
+    }
+
+    /** Creates a nullable column without a default. */
+    public static Column of(int id, String name, SqlType type) {
+        return new Column(id, name, type, false, null, null, Identity.NONE, null);
+    }
+
+    public Column withName(String newName) {
+        return new Column(id, newName, type, notNull, defaultValue, generation, identity, missingValue);
+    }
+
+    public Column withType(SqlType newType) {
+        return new Column(id, name, newType, notNull, defaultValue, generation, identity, missingValue);
+    }
+
+    public Column withNotNull(boolean newNotNull) {
+        return new Column(id, name, type, newNotNull, defaultValue, generation, identity, missingValue);
+    }
+
+    public Column withDefault(@Nullable SourceExpression newDefault, Identity newIdentity) {
+        return new Column(id, name, type, notNull, newDefault, generation, newIdentity, missingValue);
+    }
+
+    public Column withGeneration(@Nullable SourceExpression newGeneration) {
+        return new Column(id, name, type, notNull, defaultValue, newGeneration, identity, missingValue);
+    }
+
+    public Column withMissingValue(@Nullable String newMissingValue) {
+        return new Column(id, name, type, notNull, defaultValue, generation, identity, newMissingValue);
+    }
+}

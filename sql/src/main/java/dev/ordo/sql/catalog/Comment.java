@@ -1,0 +1,4 @@
+package dev.ordo.sql.catalog;
+
+/** The text of COMMENT ON for a column of {@code objectOid}, or for the object itself if {@code columnId} is 0. */
+public record Comment(int oid, int objectOid, int columnId, String text) implements CatalogObject {}

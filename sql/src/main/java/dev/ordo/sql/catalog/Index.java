@@ -1,0 +1,91 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered index, which may also be a PRIMARY KEY or UNIQUE constraint of the same name.
+ *
+ * @param predicate the condition of a partial index
+ */
+public record Index(
+        int oid,
+        String name,
+        int storageId,
+        Kind kind,
+        List<Key> keys,
+        @Nullable SourceExpression predicate,
+        State state) {
+
+    /** What created the index. */
+    public enum Kind {
+        PRIMARY_KEY,
+        UNIQUE_CONSTRAINT,
+        UNIQUE_INDEX,
+        PLAIN
+    }
+
+    /** The progress of the index build. */
+    public enum State {
+        /**
+         * Writers maintain the index and enforce uniqueness, but older rows may lack entries. Such
+         * a row may have the same unique key as an indexed row, so a writer removes an entry only
+         * if the entry refers to the row being changed.
+         */
+        WRITE_ONLY,
+        /** The index is complete. */
+        READABLE
+    }
+
+    /**
+     * One key: a column, or an expression if {@code columnId} is 0.
+     *
+     * @param type the type of the column or expression
+     */
+    public record Key(
+            int columnId,
+            @Nullable SourceExpression expression,
+            SqlType type,
+            boolean descending,
+            boolean nullsFirst) {}
+
+    public boolean isUnique() {
+        return kind != Kind.PLAIN;
+    }
+
+    public boolean isConstraint() {
+        return kind == Kind.PRIMARY_KEY || kind == Kind.UNIQUE_CONSTRAINT;
+    }
+
+    /** Returns whether queries may use the index. */
+    public boolean isReadable() {
+        return state == State.READABLE;
+    }
+
+    /** Returns the column id of each key, 0 for an expression. */
+    public List<Integer> getColumnIds() {
+        return keys.stream().map(Key::columnId).toList();
+    }
+
+    public Index withName(String newName) {
+        return new Index(oid, newName, storageId, kind, keys, predicate, state);
+    }
+
+    public Index withKind(Kind newKind) {
+        return new Index(oid, name, storageId, newKind, keys, predicate, state);
+    }
+
+    public Index withStorage(int newStorageId) {
+        return new Index(oid, name, newStorageId, kind, keys, predicate, state);
+    }
+
+    public Index withDefinition(List<Key> newKeys, @Nullable SourceExpression newPredicate) {
+        return new Index(oid, name, storageId, kind, newKeys, newPredicate, state);
+    }
+
+    public Index withState(State newState) {
+        return new Index(oid, name, storageId, kind, keys, predicate, newState);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+
+/**
+ * The definition of a sequence. Its counter is stored separately: see {@link SequenceStore}.
+ *
+ * @param generation grows whenever values reserved earlier must no longer be handed out
+ * @param ownerTableOid with {@code ownerColumnId}, the column of OWNED BY; 0 if there is none
+ */
+public record Sequence(
+        ObjectHeader header,
+        SqlType type,
+        long start,
+        long increment,
+        long minValue,
+        long maxValue,
+        long cacheSize,
+        boolean isCyclic,
+        int generation,
+        int ownerTableOid,
+        int ownerColumnId)
+        implements Relation {
+
+    private static final List<Column> COLUMNS = List.of(
+            Column.of(1, "last_value", Types.INT8),
+            Column.of(2, "log_cnt", Types.INT8),
+            Column.of(3, "is_called", Types.BOOL));
+
+    @Override
+    public List<Column> columns() {
+        return COLUMNS;
+    }
+
+    @Override
+    public Sequence withHeader(ObjectHeader newHeader) {
+        return new Sequence(
+                newHeader,
+                type,
+                start,
+                increment,
+                minValue,
+                maxValue,
+                cacheSize,
+                isCyclic,
+                generation,
+                ownerTableOid,
+                ownerColumnId);
+    }
+
+    public Sequence withOwnerColumn(int tableOid, int columnId) {
+        return new Sequence(
+                header,
+                type,
+                start,
+                increment,
+                minValue,
+                maxValue,
+                cacheSize,
+                isCyclic,
+                generation,
+                tableOid,
+                columnId);
+    }
+
+    public Sequence withNextGeneration() {
+        return new Sequence(
+                header,
+                type,
+                start,
+                increment,
+                minValue,
+                maxValue,
+                cacheSize,
+                isCyclic,
+                generation + 1,
+                ownerTableOid,
+                ownerColumnId);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.nio.ByteBuffer;
+
+/**
+ * The counters of sequences. Each has its own key, so reserving values does not change the catalog
+ * version. An absent counter is at the sequence's start value.
+ */
+public final class SequenceStore {
+    /** A counter: the next value is {@code lastValue} itself unless {@code isCalled}. */
+    public record Counter(long lastValue, boolean isCalled) {}
+
+    /** The values {@code firstValue + i * increment}, for i from 0 to {@code valueCount - 1}. */
+    public record Reservation(long firstValue, int valueCount) {}
+
+    private SequenceStore() {}
+
+    public static Counter readCounter(KeyValueTransaction transaction, Sequence sequence) {
+        byte[] value = transaction.get(CatalogKeys.encodeCounterKey(sequence.oid()));
+        if (value == null) {
+            return new Counter(sequence.start(), false);
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(value);
+        return new Counter(buffer.getLong(), buffer.get() != 0);
+    }
+
+    /** Takes between 1 and {@code maxCount} consecutive values, or throws 2200H if none is left. */
+    public static Reservation reserve(KeyValueTransaction transaction, Sequence sequence, int maxCount) {
+        Counter counter = readCounter(transaction, sequence);
+        long firstValue = counter.isCalled() ? getSuccessor(sequence, counter.lastValue()) : counter.lastValue();
+        long remainingSteps = countRemainingSteps(sequence, firstValue);
+        int valueCount = Long.compareUnsigned(remainingSteps, maxCount) < 0 ? (int) remainingSteps + 1 : maxCount;
+        writeCounter(transaction, sequence, new Counter(firstValue + (valueCount - 1) * sequence.increment(), true));
+        return new Reservation(firstValue, valueCount);
+    }
+
+    /** Returns, as an unsigned number, how many values follow {@code value} before the limit. */
+    private static long countRemainingSteps(Sequence sequence, long value) {
+        return sequence.increment() > 0
+                ? Long.divideUnsigned(sequence.maxValue() - value, sequence.increment())
+                : Long.divideUnsigned(value - sequence.minValue(), -sequence.increment());
+    }
+
+    private static long getSuccessor(Sequence sequence, long value) {
+        if (countRemainingSteps(sequence, value) != 0) {
+            return value + sequence.increment();
+        }
+        boolean isAscending = sequence.increment() > 0;
+        if (sequence.isCyclic()) {
+            return isAscending ? sequence.minValue() : sequence.maxValue();
+        }
+        throw new SqlException(
+                SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                "nextval: reached " + (isAscending ? "maximum" : "minimum") + " value of sequence \"" + sequence.name()
+                        + "\" (" + (isAscending ? sequence.maxValue() : sequence.minValue()) + ")");
+    }
+
+    /**
+     * Implements setval. This is a catalog change: the sequence gets a new generation, so that every
+     * site discards the values that it has reserved.
+     */
+    public static void setValue(
+            KeyValueTransaction transaction, Catalog catalog, Sequence sequence, long value, boolean isCalled) {
+        if (value < sequence.minValue() || value > sequence.maxValue()) {
+            throw new SqlException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "setval: value " + value + " is out of bounds for sequence \"" + sequence.name() + "\" ("
+                            + sequence.minValue() + ".." + sequence.maxValue() + ")");
+        }
+        writeCounter(transaction, sequence, new Counter(value, isCalled));
+        new CatalogEditor(transaction, catalog).put(sequence.withNextGeneration());
+    }
+
+    /** Overwrites the counter. Unless it only advances, the caller also stores a new generation. */
+    public static void writeCounter(KeyValueTransaction transaction, Sequence sequence, Counter counter) {
+        byte[] value = ByteBuffer.allocate(Long.BYTES + 1)
+                .putLong(counter.lastValue())
+                .put((byte) (counter.isCalled() ? 1 : 0))
+                .array();
+        transaction.put(CatalogKeys.encodeCounterKey(sequence.oid()), value);
+    }
+
+    public static void deleteCounter(KeyValueTransaction transaction, Sequence sequence) {
+        transaction.delete(CatalogKeys.encodeCounterKey(sequence.oid()));
+    }
+}

@@ -1,0 +1,138 @@
+package dev.ordo.sql.parser;
+
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Dispatches the statements other than queries and data modifications, and parses the smallest of them. */
+final class CommandParser {
+    private final Parser parser;
+    private final TokenStream tokens;
+
+    CommandParser(Parser parser) {
+        this.parser = parser;
+        this.tokens = parser.tokens;
+    }
+
+    Statement parseCommand() {
+        Statement sessionStatement = new SessionStatementParser(parser).parseSessionStatement();
+        if (sessionStatement != null) {
+            return sessionStatement;
+        }
+        tokens.rejectAny(
+                "",
+                "merge",
+                "listen",
+                "notify",
+                "cluster",
+                "refresh",
+                "load",
+                "reassign",
+                "security",
+                "import",
+                "checkpoint",
+                "reindex");
+        int mark = tokens.getMark();
+        String keyword = tokens.peek().kind() == Token.Kind.WORD ? tokens.next().text() : "";
+        return switch (keyword) {
+            case "explain" -> parseExplain();
+            case "do" -> parseDo();
+            case "call" ->
+                new Statement.Call(
+                        tokens.expectQualifiedName(), tokens.parseArgumentList(parser.expressions::parseArgument));
+            case "copy" -> new CopyParser(parser).parseCopy();
+            case "create" -> new CreateParser(parser).parseCreate();
+            case "alter" -> new AlterParser(parser).parseAlter();
+            case "drop" -> new ObjectCommandParser(parser).parseDrop();
+            case "comment" -> new ObjectCommandParser(parser).parseComment();
+            case "grant", "revoke" -> new AccessControlParser(parser).parseGrant(keyword.equals("grant"));
+            case "truncate" -> parseTruncate();
+            case "vacuum" -> parseMaintenance("VACUUM");
+            case "analyze", "analyse" -> parseMaintenance("ANALYZE");
+            case "lock" -> parseLock();
+            default -> {
+                tokens.rewind(mark);
+                throw tokens.createSyntaxError();
+            }
+        };
+    }
+
+    private Statement parseExplain() {
+        boolean analyze;
+        boolean verbose;
+        if (tokens.isAt("(") && !parser.queries.isAtParenthesizedQuery()) {
+            Map<String, List<String>> options = new CopyParser(parser).parseOptionList();
+            if (!options.getOrDefault("format", List.of("text")).equals(List.of("text"))) {
+                throw tokens.createUnsupportedError("an EXPLAIN format other than TEXT");
+            }
+            analyze = isEnabled(options, "analyze");
+            verbose = isEnabled(options, "verbose");
+        } else {
+            analyze = tokens.acceptAny("analyze", "analyse");
+            verbose = tokens.accept("verbose");
+        }
+        tokens.rejectAny("EXPLAIN ", "execute", "create", "declare", "merge");
+        return new Statement.Explain(parser.queries.parseDmlStatement(), analyze, verbose);
+    }
+
+    private static boolean isEnabled(Map<String, List<String>> options, String name) {
+        List<String> value = options.get(name);
+        return value != null
+                && (value.isEmpty() || !List.of("false", "off", "0").contains(value.getFirst()));
+    }
+
+    private Statement parseDo() {
+        skipPlpgsqlLanguage();
+        String body = tokens.expectString();
+        skipPlpgsqlLanguage();
+        return new Statement.Do(body);
+    }
+
+    private void skipPlpgsqlLanguage() {
+        if (tokens.accept("language")) {
+            String language = tokens.expectLabelOrString();
+            if (!language.equals("plpgsql")) {
+                throw tokens.createUnsupportedError("DO in language " + language.toLowerCase(Locale.ROOT));
+            }
+        }
+    }
+
+    private Statement parseTruncate() {
+        tokens.accept("table");
+        List<QualifiedName> tables = tokens.parseList(() -> FromParser.parseTableName(tokens));
+        boolean restartIdentity = !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
+        return new DdlStatement.Truncate(tables, restartIdentity, ObjectCommandParser.parseCascade(tokens));
+    }
+
+    private Statement parseMaintenance(String commandTag) {
+        if (tokens.isAt("(")) {
+            new CopyParser(parser).parseOptionList();
+        }
+        while (tokens.isAtAny("full", "freeze", "verbose", "analyze", "analyse")) {
+            tokens.next();
+        }
+        if (tokens.isAtStatementEnd()) {
+            return new DdlStatement.Maintenance(commandTag, List.of());
+        }
+        return new DdlStatement.Maintenance(commandTag, tokens.parseList(() -> {
+            QualifiedName table = tokens.expectQualifiedName();
+            tokens.parseOptionalIdentifierList();
+            return table;
+        }));
+    }
+
+    private Statement parseLock() {
+        tokens.accept("table");
+        List<QualifiedName> tables = tokens.parseList(() -> FromParser.parseTableName(tokens));
+        if (tokens.accept("in")) {
+            do {
+                tokens.expectAny("access", "row", "share", "update", "exclusive");
+            } while (!tokens.accept("mode"));
+        }
+        tokens.accept("nowait");
+        return new DdlStatement.Maintenance("LOCK TABLE", tables);
+    }
+}

@@ -1,0 +1,183 @@
+package dev.ordo.sql.parser;
+
+import dev.ordo.sql.ast.ColumnDefinition;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DdlStatement.IndexElement;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SortKey;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.TableConstraint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Parses what follows CREATE. */
+final class CreateParser {
+    /** With byte order as the only collation, these operator classes sort as the default ones do. */
+    private static final Set<String> PATTERN_OPERATOR_CLASSES =
+            Set.of("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
+
+    private final Parser parser;
+    private final TokenStream tokens;
+
+    CreateParser(Parser parser) {
+        this.parser = parser;
+        this.tokens = parser.tokens;
+    }
+
+    DdlStatement parseCreate() {
+        boolean orReplace = tokens.accept("or", "replace");
+        if (tokens.isAtAny("function", "procedure")) {
+            return new RoutineParser(parser).parseCreateRoutine(orReplace);
+        }
+        if (tokens.accept("view")) {
+            return parseCreateView(orReplace);
+        }
+        ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
+        if (tokens.isAtAny("temp", "temporary", "local", "global")) {
+            throw tokens.createUnsupportedError("CREATE TEMPORARY");
+        }
+        if (orReplace) {
+            throw tokens.createSyntaxError();
+        }
+        tokens.accept("unlogged");
+        boolean isUnique = tokens.isAt("unique", "index") && tokens.accept("unique");
+        String kind =
+                tokens.expectAny("table", "index", "sequence", "schema", "type", "extension", "role", "user", "group");
+        return switch (kind) {
+            case "table" -> parseCreateTable();
+            case "index" -> parseCreateIndex(isUnique);
+            case "sequence" -> {
+                boolean ifNotExists = parseIfNotExists();
+                yield new DdlStatement.CreateSequence(
+                        tokens.expectQualifiedName(), ifNotExists, new SequenceOptionParser(parser).parseOptions());
+            }
+            case "schema" -> parseCreateSchema();
+            case "type" -> parseCreateType();
+            case "extension" -> parseCreateExtension();
+            default ->
+                new DdlStatement.CreateRole(
+                        tokens.expectIdentifier(),
+                        new AccessControlParser(parser).parseRoleOptions(kind.equals("user")));
+        };
+    }
+
+    private boolean parseIfNotExists() {
+        return tokens.accept("if", "not", "exists");
+    }
+
+    private DdlStatement parseCreateTable() {
+        boolean ifNotExists = parseIfNotExists();
+        QualifiedName name = tokens.expectQualifiedName();
+        tokens.rejectAny("CREATE TABLE ... ", "of", "partition");
+        if (!tokens.isAt("(")
+                || (tokens.peek(1).isIdentifier()
+                        && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
+            return parseCreateTableAs(name, ifNotExists);
+        }
+        TableElementParser elements = new TableElementParser(parser);
+        List<ColumnDefinition> columns = new ArrayList<>();
+        List<TableConstraint> constraints = new ArrayList<>();
+        tokens.expect("(");
+        if (!tokens.isAt(")")) {
+            do {
+                tokens.rejectAny("CREATE TABLE ... ", "like");
+                if (elements.isAtTableConstraint()) {
+                    constraints.add(elements.parseTableConstraint());
+                } else {
+                    columns.add(elements.parseColumn(constraints));
+                }
+            } while (tokens.accept(","));
+        }
+        tokens.expect(")");
+        tokens.rejectAny("CREATE TABLE ... ", "inherits", "partition");
+        tokens.accept("using", "heap");
+        tokens.accept("without", "oids");
+        elements.skipStorageClauses();
+        return new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+    }
+
+    private DdlStatement parseCreateTableAs(QualifiedName name, boolean ifNotExists) {
+        List<String> columnNames = tokens.parseOptionalIdentifierList();
+        new TableElementParser(parser).skipStorageClauses();
+        tokens.expect("as");
+        Query query = parser.queries.parseQuery();
+        boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+        return new DdlStatement.CreateTableAs(name, ifNotExists, columnNames, query, withData);
+    }
+
+    private DdlStatement parseCreateIndex(boolean isUnique) {
+        tokens.accept("concurrently");
+        boolean ifNotExists = parseIfNotExists();
+        String name = ifNotExists ? tokens.expectIdentifier() : tokens.acceptIdentifier();
+        tokens.expect("on");
+        QualifiedName table = FromParser.parseTableName(tokens);
+        if (tokens.accept("using") && !tokens.acceptAny("btree", "hash")) {
+            throw tokens.createUnsupportedError("the index method " + tokens.expectLabel());
+        }
+        List<IndexElement> elements = tokens.parseParenthesizedList(this::parseIndexElement);
+        new TableElementParser(parser).skipIndexClauses();
+        SourceExpression predicate = tokens.accept("where") ? parser.parseSourceExpression() : null;
+        return new DdlStatement.CreateIndex(name, table, isUnique, ifNotExists, elements, predicate);
+    }
+
+    private IndexElement parseIndexElement() {
+        SourceExpression expression = tokens.isAt("(")
+                ? new TableElementParser(parser).parseParenthesizedExpression()
+                : parser.parseSourceExpression(parser.expressions::parseOperand);
+        parser.expressions.skipCollation();
+        if (tokens.peek().isIdentifier() && !tokens.isAt("nulls")) {
+            String operatorClass = tokens.expectQualifiedName().name();
+            if (!PATTERN_OPERATOR_CLASSES.contains(operatorClass)) {
+                throw tokens.createUnsupportedError("the operator class " + operatorClass);
+            }
+        }
+        SortKey order = parser.queries.parseSortDirection(expression.expression());
+        return new IndexElement(expression, order.descending(), order.nullsFirst());
+    }
+
+    private DdlStatement parseCreateView(boolean orReplace) {
+        QualifiedName name = tokens.expectQualifiedName();
+        List<String> columnNames = tokens.parseOptionalIdentifierList();
+        tokens.rejectAny("CREATE VIEW ... ", "with");
+        tokens.expect("as");
+        Token first = tokens.peek();
+        parser.queries.parseQuery();
+        if (tokens.isAt("with")) {
+            throw tokens.createUnsupportedError("WITH CHECK OPTION");
+        }
+        return new DdlStatement.CreateView(name, orReplace, columnNames, tokens.getTextFrom(first));
+    }
+
+    private DdlStatement parseCreateSchema() {
+        boolean ifNotExists = parseIfNotExists();
+        String name = tokens.isAt("authorization") && tokens.peek(1).isIdentifier()
+                ? tokens.peek(1).text()
+                : tokens.expectIdentifier();
+        String owner = tokens.accept("authorization") ? AccessControlParser.parseRoleName(tokens) : null;
+        tokens.rejectAny("CREATE SCHEMA ... ", "create", "grant");
+        return new DdlStatement.CreateSchema(name, owner, ifNotExists);
+    }
+
+    private DdlStatement parseCreateType() {
+        QualifiedName name = tokens.expectQualifiedName();
+        if (!tokens.accept("as", "enum")) {
+            throw tokens.createUnsupportedError("CREATE TYPE other than AS ENUM");
+        }
+        return new DdlStatement.CreateEnum(name, tokens.parseArgumentList(tokens::expectString));
+    }
+
+    private DdlStatement parseCreateExtension() {
+        parseIfNotExists();
+        String name = tokens.expectIdentifier();
+        tokens.accept("with");
+        while (!tokens.isAtStatementEnd()) {
+            if (!tokens.accept("cascade")) {
+                tokens.expectAny("schema", "version");
+                tokens.expectLabelOrString();
+            }
+        }
+        return new DdlStatement.CreateExtension(name);
+    }
+}

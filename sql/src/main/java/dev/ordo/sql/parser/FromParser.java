@@ -1,0 +1,121 @@
+package dev.ordo.sql.parser;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.FromItem.JoinType;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the items of a FROM or USING clause. */
+final class FromParser {
+    private final Parser parser;
+    private final TokenStream tokens;
+
+    FromParser(Parser parser) {
+        this.parser = parser;
+        this.tokens = parser.tokens;
+    }
+
+    /** Parses {@code [ONLY] name [*]}. Without table inheritance, ONLY and the asterisk have no effect. */
+    static QualifiedName parseTableName(TokenStream tokens) {
+        tokens.accept("only");
+        QualifiedName name = tokens.expectQualifiedName();
+        tokens.accept("*");
+        return name;
+    }
+
+    List<FromItem> parseFromList() {
+        return tokens.parseList(() -> {
+            tokens.addParentNode(); // The list is a chain of cross joins.
+            return parseJoins();
+        });
+    }
+
+    private FromItem parseJoins() {
+        int outerPeakDepth = tokens.enterNesting();
+        FromItem left = parsePrimary();
+        while (isAtJoin()) {
+            left = parseJoin(left);
+        }
+        tokens.leaveNesting(outerPeakDepth);
+        return left;
+    }
+
+    private boolean isAtJoin() {
+        return tokens.isAtAny("join", "inner", "left", "right", "full", "cross", "natural");
+    }
+
+    private FromItem parseJoin(FromItem left) {
+        tokens.addParentNode();
+        boolean isCross = tokens.accept("cross");
+        boolean isNatural = !isCross && tokens.accept("natural");
+        JoinType type = JoinType.INNER;
+        if (!isCross && !tokens.accept("inner") && tokens.isAtAny("left", "right", "full")) {
+            type = JoinType.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+            tokens.accept("outer");
+        }
+        tokens.expect("join");
+        if (isCross || isNatural) {
+            return new FromItem.Join(type, left, parsePrimary(), null, List.of(), isNatural);
+        }
+        FromItem right = parseJoins();
+        if (tokens.accept("using")) {
+            return new FromItem.Join(
+                    type, left, right, null, tokens.parseParenthesizedList(tokens::expectIdentifier), false);
+        }
+        tokens.expect("on");
+        return new FromItem.Join(type, left, right, parser.expressions.parseExpression(), List.of(), false);
+    }
+
+    private FromItem parsePrimary() {
+        boolean isLateral = tokens.accept("lateral");
+        if (parser.queries.isAtParenthesizedQuery()) {
+            return new FromItem.Subquery(parser.queries.parseParenthesizedQuery(), parseAlias(), isLateral);
+        }
+        if (tokens.accept("(")) {
+            FromItem join = parseJoins();
+            if (!(join instanceof FromItem.Join)) {
+                throw tokens.createSyntaxError();
+            }
+            tokens.expect(")");
+            if (tokens.isAt("as") || tokens.peek().isIdentifier()) {
+                throw tokens.createUnsupportedError("an alias for a parenthesized join");
+            }
+            return join;
+        }
+        tokens.reject("rows", "from");
+        if (isLateral || tokens.peek(tokens.peek(1).is(".") ? 3 : 1).is("(")) {
+            if (!(parser.expressions.parseOperand() instanceof Expression.FunctionCall call)) {
+                throw tokens.createSyntaxError();
+            }
+            return new FromItem.Function(call, tokens.accept("with", "ordinality"), parseAlias());
+        }
+        FromItem relation = new FromItem.Relation(parseTableName(tokens), parseAlias());
+        tokens.reject("tablesample");
+        return relation;
+    }
+
+    private FromItem.@Nullable Alias parseAlias() {
+        if (!tokens.accept("as") && (!tokens.peek().isIdentifier() || tokens.isAt("loop"))) {
+            return null;
+        }
+        String name = tokens.expectIdentifier();
+        if (!tokens.isAt("(")) {
+            return new FromItem.Alias(name, List.of(), List.of());
+        }
+        boolean hasTypes = tokens.peek(2).isIdentifier();
+        List<TypeName> columnTypes = new ArrayList<>();
+        List<String> columnNames = tokens.parseParenthesizedList(() -> {
+            String columnName = tokens.expectIdentifier();
+            if (hasTypes) {
+                columnTypes.add(parser.types.parseTypeName());
+            }
+            return columnName;
+        });
+        return new FromItem.Alias(name, columnNames, List.copyOf(columnTypes));
+    }
+}

@@ -1,0 +1,138 @@
+package dev.ordo.sql.parser;
+
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.DmlStatement.Assignment;
+import dev.ordo.sql.ast.DmlStatement.OnConflict;
+import dev.ordo.sql.ast.DmlStatement.Overriding;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.ast.WithClause;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses INSERT, UPDATE and DELETE. */
+final class ModificationParser {
+    private final Parser parser;
+    private final TokenStream tokens;
+
+    ModificationParser(Parser parser) {
+        this.parser = parser;
+        this.tokens = parser.tokens;
+    }
+
+    DmlStatement parseModification(@Nullable WithClause with) {
+        return switch (tokens.next().text()) {
+            case "insert" -> parseInsert(with);
+            case "update" -> parseUpdate(with);
+            default -> parseDelete(with);
+        };
+    }
+
+    private DmlStatement parseInsert(@Nullable WithClause with) {
+        tokens.expect("into");
+        QualifiedName table = tokens.expectQualifiedName();
+        String alias = tokens.accept("as") ? tokens.expectIdentifier() : null;
+        List<String> columns =
+                parser.queries.isAtParenthesizedQuery() ? List.of() : tokens.parseOptionalIdentifierList();
+        Overriding overriding = Overriding.NONE;
+        if (tokens.accept("overriding")) {
+            overriding = tokens.expectAny("system", "user").equals("system")
+                    ? Overriding.SYSTEM_VALUE
+                    : Overriding.USER_VALUE;
+            tokens.expect("value");
+        }
+        Query source = columns.isEmpty() && tokens.accept("default", "values") ? null : parser.queries.parseQuery();
+        OnConflict onConflict = tokens.accept("on") ? parseOnConflict() : null;
+        return new DmlStatement.Insert(with, table, alias, columns, overriding, source, onConflict, parseReturning());
+    }
+
+    private OnConflict parseOnConflict() {
+        tokens.expect("conflict");
+        List<Expression> targets = List.of();
+        Expression targetPredicate = null;
+        String constraintName = null;
+        if (tokens.isAt("(")) {
+            targets = tokens.parseParenthesizedList(parser.expressions::parseExpression);
+            targetPredicate = parser.queries.parseWhere();
+        } else if (tokens.accept("on", "constraint")) {
+            constraintName = tokens.expectIdentifier();
+        }
+        tokens.expect("do");
+        if (tokens.accept("nothing")) {
+            return new OnConflict(targets, targetPredicate, constraintName, List.of(), null);
+        }
+        if (tokens.isAt("update") && targets.isEmpty() && constraintName == null) {
+            throw tokens.createSyntaxError("ON CONFLICT DO UPDATE requires inference specification or constraint name");
+        }
+        tokens.expect("update");
+        return new OnConflict(
+                targets, targetPredicate, constraintName, parseAssignments(), parser.queries.parseWhere());
+    }
+
+    private DmlStatement parseUpdate(@Nullable WithClause with) {
+        QualifiedName table = FromParser.parseTableName(tokens);
+        String alias = tokens.isAt("set") ? null : parseAlias();
+        List<Assignment> assignments = parseAssignments();
+        List<FromItem> from = tokens.accept("from") ? new FromParser(parser).parseFromList() : List.of();
+        return new DmlStatement.Update(
+                with, table, alias, assignments, from, parser.queries.parseWhere(), parseReturning());
+    }
+
+    private DmlStatement parseDelete(@Nullable WithClause with) {
+        tokens.expect("from");
+        QualifiedName table = FromParser.parseTableName(tokens);
+        String alias = parseAlias();
+        List<FromItem> using = tokens.accept("using") ? new FromParser(parser).parseFromList() : List.of();
+        return new DmlStatement.Delete(with, table, alias, using, parser.queries.parseWhere(), parseReturning());
+    }
+
+    private @Nullable String parseAlias() {
+        return tokens.accept("as") ? tokens.expectIdentifier() : tokens.acceptIdentifier();
+    }
+
+    private List<Assignment> parseAssignments() {
+        tokens.expect("set");
+        List<Assignment> assignments = new ArrayList<>();
+        do {
+            if (tokens.isAt("(")) {
+                assignments.addAll(parseMultipleAssignment());
+            } else {
+                String column = tokens.expectIdentifier();
+                if (tokens.isAt("[")) {
+                    throw tokens.createUnsupportedError("assignment to a subscripted column");
+                }
+                tokens.expect("=");
+                assignments.add(new Assignment(List.of(column), parser.expressions.parseExpression()));
+            }
+        } while (tokens.accept(","));
+        return List.copyOf(assignments);
+    }
+
+    private List<Assignment> parseMultipleAssignment() {
+        List<String> columns = tokens.parseParenthesizedList(tokens::expectIdentifier);
+        tokens.expect("=");
+        Expression value = parser.expressions.parseExpression();
+        if (value instanceof Expression.ScalarSubquery) {
+            return List.of(new Assignment(columns, value));
+        }
+        if (!(value instanceof Expression.Row(List<Expression> fields))) {
+            throw tokens.createUnsupportedError("a multiple-column assignment from anything but a subquery or a row");
+        }
+        if (fields.size() != columns.size()) {
+            throw tokens.createSyntaxError("number of columns does not match number of values");
+        }
+        List<Assignment> assignments = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            assignments.add(new Assignment(List.of(columns.get(index)), fields.get(index)));
+        }
+        return assignments;
+    }
+
+    private List<SelectItem> parseReturning() {
+        return tokens.accept("returning") ? parser.queries.parseSelectItems() : List.of();
+    }
+}

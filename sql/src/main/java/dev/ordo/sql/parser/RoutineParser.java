@@ -1,0 +1,142 @@
+package dev.ordo.sql.parser;
+
+import com.google.common.base.Ascii;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DdlStatement.FunctionParameter;
+import dev.ordo.sql.ast.DdlStatement.ParameterMode;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one CREATE FUNCTION or CREATE PROCEDURE, or the parameter list that identifies a function. */
+final class RoutineParser {
+    private final Parser parser;
+    private final TokenStream tokens;
+    private @Nullable String language;
+    private @Nullable String body;
+    private String volatility = "volatile";
+    private boolean isStrict;
+    private boolean isSecurityDefiner;
+    private @Nullable List<String> searchPath;
+
+    RoutineParser(Parser parser) {
+        this.parser = parser;
+        this.tokens = parser.tokens;
+    }
+
+    DdlStatement parseCreateRoutine(boolean orReplace) {
+        boolean isProcedure = tokens.next().is("procedure");
+        QualifiedName name = tokens.expectQualifiedName();
+        List<FunctionParameter> parameters = new ArrayList<>(parseParameters());
+        TypeName returnType = null;
+        boolean returnsSet = false;
+        if (!isProcedure && tokens.accept("returns", "table")) {
+            returnsSet = true;
+            parameters.addAll(tokens.parseParenthesizedList(
+                    () -> new FunctionParameter(tokens.expectIdentifier(), ParameterMode.TABLE, parseType(), null)));
+        } else if (!isProcedure && !tokens.isAt("returns", "null") && tokens.accept("returns")) {
+            returnsSet = tokens.accept("setof");
+            tokens.rejectAny("a function that returns ", "trigger", "event_trigger");
+            returnType = parseType();
+        }
+        while (!tokens.isAtStatementEnd()) {
+            parseOption();
+        }
+        if (language == null || body == null) {
+            throw new SqlException(
+                    SqlState.INVALID_FUNCTION_DEFINITION,
+                    language == null ? "no language specified" : "no function body specified");
+        }
+        return new DdlStatement.CreateFunction(
+                name,
+                orReplace,
+                isProcedure,
+                List.copyOf(parameters),
+                returnType,
+                returnsSet,
+                language,
+                body,
+                volatility,
+                isStrict,
+                isSecurityDefiner,
+                searchPath);
+    }
+
+    List<FunctionParameter> parseParameters() {
+        return tokens.parseArgumentList(this::parseParameter);
+    }
+
+    private FunctionParameter parseParameter() {
+        ParameterMode mode = parseMode(ParameterMode.IN);
+        String name = null;
+        if (isAtParameterName()) {
+            name = tokens.expectIdentifier();
+            mode = parseMode(mode);
+        }
+        TypeName type = parseType();
+        SourceExpression defaultValue = tokens.acceptAny("default", "=") ? parser.parseSourceExpression() : null;
+        return new FunctionParameter(name, mode, type, defaultValue);
+    }
+
+    private boolean isAtParameterName() {
+        Token second = tokens.peek(1);
+        boolean isMultiwordType = tokens.isAt("double", "precision") || second.is("varying") || second.is("without");
+        return !isMultiwordType && (second.isIdentifier() || second.is("in"));
+    }
+
+    private ParameterMode parseMode(ParameterMode defaultMode) {
+        tokens.reject("variadic");
+        if (tokens.accept("inout") || tokens.accept("in", "out")) {
+            return ParameterMode.INOUT;
+        }
+        return tokens.accept("in") ? ParameterMode.IN : tokens.accept("out") ? ParameterMode.OUT : defaultMode;
+    }
+
+    private TypeName parseType() {
+        TypeName type = parser.types.parseTypeName();
+        if (tokens.isAt("%")) {
+            throw tokens.createUnsupportedError("%TYPE in a function's signature");
+        }
+        return type;
+    }
+
+    private void parseOption() {
+        tokens.reject("begin", "atomic");
+        tokens.rejectAny("the function option ", "window", "transform", "support");
+        if (tokens.accept("as")) {
+            body = tokens.expectString();
+        } else if (tokens.accept("return")) {
+            body = "SELECT " + parser.parseSourceExpression().text();
+            language = language == null ? "sql" : language;
+        } else if (tokens.accept("language")) {
+            language = Ascii.toLowerCase(tokens.expectLabelOrString());
+            if (!language.equals("sql") && !language.equals("plpgsql")) {
+                throw tokens.createUnsupportedError("the language " + language);
+            }
+        } else if (tokens.isAtAny("immutable", "stable", "volatile")) {
+            volatility = tokens.next().text();
+        } else if (tokens.accept("strict") || tokens.accept("returns", "null", "on", "null", "input")) {
+            isStrict = true;
+        } else if (tokens.accept("called", "on", "null", "input")) {
+            isStrict = false;
+        } else if (tokens.accept("security") || tokens.accept("external", "security")) {
+            isSecurityDefiner = tokens.expectAny("definer", "invoker").equals("definer");
+        } else if (tokens.accept("set")) {
+            if (!tokens.accept("search_path") || tokens.isAt("from")) {
+                throw tokens.createUnsupportedError("a function setting other than SET search_path TO schemas");
+            }
+            tokens.expectAny("to", "=");
+            searchPath = tokens.accept("default") ? null : tokens.parseList(tokens::expectLabelOrString);
+        } else if (tokens.acceptAny("cost", "rows", "parallel")) {
+            tokens.expectOptionValue();
+        } else {
+            tokens.accept("not");
+            tokens.expect("leakproof");
+        }
+    }
+}
