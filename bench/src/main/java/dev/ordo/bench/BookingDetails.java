@@ -27,6 +27,7 @@ final class BookingDetails {
         appendCode(text.append(";ticket="), random, 12);
         appendCode(text.append(";payment="), random, 12);
         appendCode(text.append(";agency="), random, 11);
+        appendCode(text.append(";coach="), random, 5);
         return text.toString();
     }
 
