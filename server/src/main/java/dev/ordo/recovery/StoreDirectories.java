@@ -2,8 +2,8 @@ package dev.ordo.recovery;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.ordo.log.StateFile;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -46,9 +46,9 @@ public record StoreDirectories(Path dataDirectory) {
         deleteRecursively(getCheckpoints());
         if (Files.exists(getDiscardMarker()) || Files.exists(getReceived())) {
             deleteRecursively(getStore());
-            syncDirectory(dataDirectory);
+            StateFile.syncDirectory(dataDirectory);
             Files.deleteIfExists(getDiscardMarker());
-            syncDirectory(dataDirectory);
+            StateFile.syncDirectory(dataDirectory);
         }
         if (Files.exists(getReceived())) {
             moveDurably(getReceived(), getStore());
@@ -60,18 +60,12 @@ public record StoreDirectories(Path dataDirectory) {
     /** Makes the next start delete the store, so that the site copies a checkpoint. */
     public void markStoreForDiscard() throws IOException {
         Files.write(getDiscardMarker(), new byte[0]);
-        syncDirectory(dataDirectory);
+        StateFile.syncDirectory(dataDirectory);
     }
 
     static void moveDurably(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(target.toAbsolutePath().resolveSibling("."));
-    }
-
-    static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        StateFile.syncDirectory(target.toAbsolutePath().resolveSibling("."));
     }
 
     static void deleteRecursively(Path path) throws IOException {

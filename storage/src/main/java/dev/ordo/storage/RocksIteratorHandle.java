@@ -28,6 +28,7 @@ final class RocksIteratorHandle implements AutoCloseable {
         if (boundCapacity == 0) {
             boundBytes = null;
             bound = null;
+            options.setFillCache(false);
         } else {
             boundBytes = ByteBuffer.allocateDirect(boundCapacity);
             bound = new DirectSlice(boundBytes, boundCapacity);

@@ -96,9 +96,14 @@ public final class RocksStore implements Store {
                 RocksDatabase.interpolate(writeBehind.getSealedBytes(), limitBytes / 2, limitBytes));
     }
 
+    /** Returns the least seqno that a checkpoint would have now. It trails the published one by a generation or two. */
+    public long getCheckpointSeqno() {
+        return writeBehind.getLatestBase().seqno;
+    }
+
     /**
      * Creates a consistent copy of the store in the new {@code checkpointDirectory}, from hard links if it is on the
-     * same file system. The copy lacks the last one or two generations. It does not pause the writer.
+     * same file system. It does not pause the writer.
      *
      * @return the seqno of the copy
      */

@@ -8,6 +8,9 @@ public interface StoreReader {
     @Nullable
     VersionedValue get(byte[] key, ReadMode mode);
 
-    /** Opens a cursor over {@code [from, to)}, in descending key order if {@code reverse}. */
+    /**
+     * Opens a cursor over {@code [from, to)}, in descending key order if {@code reverse}. A scan without an upper bound
+     * is taken for a scan of the whole store, and adds nothing to the caches.
+     */
     Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode);
 }

@@ -1,0 +1,148 @@
+package dev.ordo.recovery;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.ordo.log.StateFile;
+import dev.ordo.server.config.PrivateFiles;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.StoreFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/**
+ * A directory with the whole state at one seqno: a checkpoint in {@code store}, and {@code backup.json}, which lists its
+ * files. The manifest is written last, so a directory without one is not a backup.
+ */
+public final class Backup {
+    private static final int FORMAT_VERSION = 1;
+    private static final String MANIFEST_FILE = "backup.json";
+    private static final String STORE_DIRECTORY = "store";
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Writes a store into a directory that does not exist yet. */
+    interface StoreCreator {
+        void createStore(Path storeDirectory) throws IOException;
+    }
+
+    /** What a user is told about a backup. */
+    public record Summary(String directory, long seqno, String createdAt, long sizeBytes) {}
+
+    record Manifest(int formatVersion, long seqno, String createdAt, List<CheckpointFile> files) {}
+
+    private final Path directory;
+    private final Manifest manifest;
+
+    private Backup(Path directory, Manifest manifest) {
+        this.directory = directory;
+        this.manifest = manifest;
+    }
+
+    /** Creates and verifies a backup in the new {@code directory}. Leaves nothing behind if that fails. */
+    static Backup create(Path directory, StoreCreator creator) throws IOException {
+        PrivateFiles.createDirectories(directory.toAbsolutePath().resolveSibling("."));
+        try {
+            Files.createDirectory(directory);
+        } catch (FileAlreadyExistsException e) {
+            throw new IOException("directory=%s already exists; choose another name".formatted(directory), e);
+        }
+        try {
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+            Path store = directory.resolve(STORE_DIRECTORY);
+            creator.createStore(store);
+            Backup backup = new Backup(
+                    directory,
+                    new Manifest(
+                            FORMAT_VERSION,
+                            StoreFiles.readSeqno(store),
+                            Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+                            CheckpointFile.describeDirectory(store)));
+            backup.verifyFiles();
+            Path manifestFile = directory.resolve(MANIFEST_FILE);
+            Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(backup.manifest));
+            syncFile(manifestFile);
+            StateFile.syncDirectory(directory);
+            StateFile.syncDirectory(directory.toAbsolutePath().resolveSibling("."));
+            return backup;
+        } catch (IOException | RuntimeException e) {
+            StoreDirectories.deleteRecursively(directory);
+            throw e;
+        }
+    }
+
+    /** Reads the manifest in {@code directory}, and checks every byte of the backup against its checksums. */
+    public static Backup openVerified(Path directory) throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        if (!Files.isRegularFile(manifestFile)) {
+            throw new IOException(
+                    "directory=%s is not a complete backup: it has no %s".formatted(directory, MANIFEST_FILE));
+        }
+        JsonNode content = JSON.readTree(manifestFile.toFile());
+        if (content.path("formatVersion").asInt() != FORMAT_VERSION) {
+            throw new IOException("%s has formatVersion=%s, but this release reads formatVersion=%d"
+                    .formatted(manifestFile, content.path("formatVersion"), FORMAT_VERSION));
+        }
+        Backup backup = new Backup(directory, JSON.treeToValue(content, Manifest.class));
+        backup.verifyFiles();
+        return backup;
+    }
+
+    public Summary getSummary() {
+        return new Summary(
+                directory.toAbsolutePath().normalize().toString(),
+                manifest.seqno(),
+                manifest.createdAt(),
+                CheckpointFile.sumSizes(manifest.files()));
+    }
+
+    /**
+     * Makes the new {@code storeDirectory} a store with this backup's state.
+     *
+     * @param useHardLinks whether to share the immutable table files instead of copying them, which requires one file
+     *     system
+     */
+    void copyStore(Path storeDirectory, boolean useHardLinks) throws IOException {
+        Files.createDirectory(storeDirectory);
+        for (CheckpointFile file : manifest.files()) {
+            Path target = storeDirectory.resolve(file.name());
+            if (useHardLinks && StoreFiles.isTableFile(file.name())) {
+                Files.createLink(target, getPath(file));
+            } else {
+                syncFile(Files.copy(getPath(file), target));
+            }
+        }
+        StateFile.syncDirectory(storeDirectory);
+    }
+
+    private void verifyFiles() throws IOException {
+        try {
+            for (CheckpointFile file : manifest.files()) {
+                file.verifyCopy(getPath(file));
+            }
+            long seqno = StoreFiles.readSeqno(directory.resolve(STORE_DIRECTORY));
+            if (seqno != manifest.seqno()) {
+                throw new IOException("the backup in directory=%s has seqno=%d, but its manifest has seqno=%d"
+                        .formatted(directory, seqno, manifest.seqno()));
+            }
+        } catch (StorageException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private Path getPath(CheckpointFile file) {
+        return directory.resolve(STORE_DIRECTORY).resolve(file.name());
+    }
+
+    private static void syncFile(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.ordo.recovery;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.recovery.TransferMessage.KeepAlive;
+import dev.ordo.recovery.TransferMessage.Manifest;
+import dev.ordo.recovery.TransferMessage.OpenCheckpoint;
+import dev.ordo.recovery.TransferMessage.ReadFile;
+import dev.ordo.recovery.TransferMessage.Refusal;
+import dev.ordo.storage.StorageException;
+import dev.ordo.transport.BulkChannel;
+import dev.ordo.transport.BulkTransport;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves checkpoints to joiners. A checkpoint is deleted when its control channel ends, for whatever reason. */
+final class Donor implements BulkTransport.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(Donor.class);
+
+    /** The site whose state is served. */
+    interface Source {
+        /** Returns why the state must not be copied now, or null. {@code isNewTransfer} is false during a copy. */
+        @Nullable
+        String findRefusalReason(boolean isNewTransfer);
+
+        /** Creates a checkpoint in the new {@code directory} and returns its order state. */
+        OrderState createCheckpoint(Path directory);
+    }
+
+    /** More would divide the rate while other donors are idle; a refused joiner asks the next site. */
+    private static final int MAX_JOINER_COUNT = 1;
+
+    private final Source source;
+    private final Path checkpointsDirectory;
+    private final TransferSettings settings;
+    private final RateLimiter rateLimiter;
+    private final Semaphore joinerPermits = new Semaphore(MAX_JOINER_COUNT);
+    private final Map<String, Manifest> manifests = new ConcurrentHashMap<>();
+
+    Donor(Source source, Path checkpointsDirectory, TransferSettings settings) {
+        this.source = source;
+        this.checkpointsDirectory = checkpointsDirectory;
+        this.settings = settings;
+        this.rateLimiter = RateLimiter.create((double) settings.maxBytesPerSecond());
+    }
+
+    @Override
+    public void serveChannel(BulkChannel bulkChannel) throws IOException {
+        TransferChannel channel = new TransferChannel(bulkChannel, settings.timeout());
+        switch (channel.receive(TransferMessage.class)) {
+            case OpenCheckpoint _ -> serveCheckpoint(channel);
+            case ReadFile request -> serveFiles(channel, request);
+            case TransferMessage other -> channel.send(new Refusal("unexpected first message " + other));
+        }
+    }
+
+    private void serveCheckpoint(TransferChannel channel) throws IOException {
+        String refusalReason = source.findRefusalReason(true);
+        if (refusalReason != null || !joinerPermits.tryAcquire()) {
+            channel.send(new Refusal(refusalReason != null ? refusalReason : "it is serving another site"));
+            return;
+        }
+        String checkpointId = UUID.randomUUID().toString();
+        Path directory = checkpointsDirectory.resolve(checkpointId);
+        try {
+            Files.createDirectories(checkpointsDirectory);
+            OrderState state = source.createCheckpoint(directory);
+            Manifest manifest = new Manifest(checkpointId, state.encode(), CheckpointFile.describeDirectory(directory));
+            manifests.put(checkpointId, manifest);
+            LOG.info("Serving the checkpoint at seqno={} to site {}", state.getSeqno(), channel.getPeerId());
+            channel.send(manifest);
+            while (refusalReason == null) {
+                channel.receive(KeepAlive.class);
+                refusalReason = source.findRefusalReason(false);
+                channel.send(refusalReason == null ? new KeepAlive() : new Refusal(refusalReason));
+            }
+        } catch (StorageException e) {
+            channel.send(new Refusal(String.valueOf(e.getMessage())));
+        } finally {
+            manifests.remove(checkpointId);
+            joinerPermits.release();
+            StoreDirectories.deleteRecursively(directory);
+            LOG.info("Released the checkpoint for site {}", channel.getPeerId());
+        }
+    }
+
+    private void serveFiles(TransferChannel channel, ReadFile firstRequest) throws IOException {
+        for (ReadFile request = firstRequest; sendFile(channel, request); ) {
+            request = channel.receive(ReadFile.class);
+        }
+        channel.send(new Refusal("the checkpoint was released, or has no such file"));
+    }
+
+    private boolean sendFile(TransferChannel channel, ReadFile request) throws IOException {
+        Manifest manifest = manifests.get(request.checkpointId());
+        if (manifest == null
+                || request.offset() < 0
+                || manifest.files().stream().noneMatch(file -> file.name().equals(request.fileName()))) {
+            return false;
+        }
+        try (FileChannel file = FileChannel.open(
+                checkpointsDirectory.resolve(request.checkpointId()).resolve(request.fileName()))) {
+            long sizeBytes = file.size();
+            for (long offset = request.offset(); offset < sizeBytes; offset += TransferChannel.CHUNK_BYTES) {
+                if (!manifests.containsKey(request.checkpointId())) {
+                    return false;
+                }
+                int length = (int) Math.min(TransferChannel.CHUNK_BYTES, sizeBytes - offset);
+                rateLimiter.acquire(length);
+                channel.sendChunk(file, offset, length);
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,52 @@
+package dev.ordo.recovery;
+
+import com.google.common.primitives.Longs;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreOptions;
+import java.nio.file.Path;
+import java.util.Random;
+
+/** Stores with reproducible content. */
+final class TestStores {
+    static final int ENTRY_COUNT = 2;
+    static final int ENTRY_BYTES = 2_000_000;
+
+    private TestStores() {}
+
+    static RocksStore openStore(Path directory) {
+        return RocksStore.open(directory, StoreOptions.createDefault(8 << 20));
+    }
+
+    /** Creates a store with one table file of incompressible rows for each entry. */
+    static RocksStore createStore(Path directory) {
+        for (long seqno = 1; seqno <= ENTRY_COUNT; seqno++) {
+            try (RocksStore store = openStore(directory)) {
+                writeEntry(store, seqno);
+            }
+        }
+        return openStore(directory);
+    }
+
+    static void writeEntry(Store store, long seqno) {
+        Random random = new Random(seqno);
+        store.getWriter().beginEntry(seqno);
+        for (int row = 0; row < ENTRY_BYTES / 1000; row++) {
+            byte[] value = new byte[1000];
+            random.nextBytes(value);
+            store.getWriter().put(Longs.toByteArray(random.nextLong()), value);
+        }
+        store.getWriter().publish();
+        store.advanceDurableLogSeqno(seqno);
+    }
+
+    static StateChecksum computeChecksum(Store store) {
+        try (Snapshot snapshot = store.acquireSnapshot();
+                Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+            return StateChecksum.compute(cursor, _ -> {});
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.ordo.storage;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+
+/** Creates RocksDB's options, and owns native objects: it closes them in the reverse order of their registration. */
+final class RocksResources implements AutoCloseable {
+    private static final long MIB = 1 << 20;
+    // The write pressure rises from 0 to 1 between these values, and RocksDB's own stalls begin only above them.
+    static final int PRESSURE_START_LEVEL0_FILES = 12;
+    static final int PRESSURE_FULL_LEVEL0_FILES = 28;
+    static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
+    static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+
+    <T extends AbstractNativeReference> T register(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    DBOptions createDatabaseOptions(StoreOptions options) {
+        return register(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAtomicFlush(true)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxBackgroundJobs(4)
+                .setRateLimiter(register(new RateLimiter(options.backgroundBytesPerSecond(), 10_000)))
+                .setBytesPerSync(MIB)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setMaxLogFileSize(8 * MIB)
+                .setKeepLogFileNum(4);
+    }
+
+    ColumnFamilyOptions createRowOptions(StoreOptions options) {
+        BlockBasedTableConfig table = new BlockBasedTableConfig()
+                .setBlockCache(register(new HyperClockCache(options.blockCacheBytes(), 0, -1, false)))
+                .setBlockSize(4096)
+                .setFilterPolicy(register(new BloomFilter(10)))
+                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
+        return register(new ColumnFamilyOptions())
+                .setTableFormatConfig(table)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setWriteBufferSize(64 * MIB)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setLevel0FileNumCompactionTrigger(3)
+                .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
+                .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
+    }
+
+    @Override
+    public void close() {
+        while (!resources.isEmpty()) {
+            resources.pop().close();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.ordo.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Longs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BulkLoaderTest {
+    @TempDir
+    Path directory;
+
+    private static List<BulkLoader.Row> createRows(LongStream keys, int valueBytes) {
+        return new ArrayList<>(keys.mapToObj(key -> new BulkLoader.Row(Longs.toByteArray(key), new byte[valueBytes]))
+                .toList()
+                .reversed());
+    }
+
+    @Test
+    void loadsDisjointAndOverlappingRuns() {
+        // The three interleaved runs are large enough to be merged in two parts.
+        try (BulkLoader loader = new BulkLoader(directory, 7)) {
+            loader.addRun(createRows(LongStream.range(30_000, 31_000), 1));
+            for (long first = 0; first < 3; first++) {
+                loader.addRun(createRows(LongStream.iterate(first, key -> key < 30_000, key -> key + 3), 4000));
+            }
+            loader.ingest(directory.resolve("store"));
+        }
+        List<Long> keys = new ArrayList<>();
+        try (RocksStore store = RocksStore.open(directory.resolve("store"), StoreFiles.OFFLINE_OPTIONS);
+                Cursor cursor = store.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+            while (cursor.next()) {
+                keys.add(Longs.fromByteArray(cursor.getKey()));
+                assertThat(cursor.getSeqno()).isEqualTo(7);
+            }
+        }
+        assertThat(keys).isEqualTo(LongStream.range(0, 31_000).boxed().toList());
+    }
+
+    @Test
+    void reportsADuplicateKeyWithinARunAndAcrossRuns() {
+        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+            assertThatThrownBy(() -> loader.addRun(createRows(LongStream.of(1, 2, 1), 1)))
+                    .isInstanceOf(BulkLoader.DuplicateKeyException.class);
+            loader.addRun(createRows(LongStream.of(1, 5), 1));
+            loader.addRun(createRows(LongStream.of(5, 9), 1));
+            assertThatThrownBy(() -> loader.ingest(directory.resolve("store")))
+                    .isInstanceOfSatisfying(
+                            BulkLoader.DuplicateKeyException.class,
+                            e -> assertThat(e.getKey()).isEqualTo(Longs.toByteArray(5)));
+        }
+    }
+}
