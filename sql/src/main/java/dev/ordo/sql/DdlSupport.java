@@ -1,0 +1,100 @@
+package dev.ordo.sql;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.type.SqlType;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The binder and the row storage, as one DDL statement uses them in its transaction. A row is parallel to {@link
+ * Table#columns}. A table argument need not be in the catalog argument yet.
+ */
+public interface DdlSupport {
+    /** The role of an expression, which decides what it may contain and which type it is coerced to. */
+    enum ExpressionKind {
+        /** No columns. */
+        DEFAULT,
+        /** Columns. */
+        CHECK,
+        /** Columns and immutable functions: an index key or predicate, or a generated column. */
+        IMMUTABLE
+    }
+
+    /** A bound expression on the rows of one table. */
+    interface RowExpression {
+        /** Returns the result type. */
+        SqlType getType();
+
+        /** Returns whether two evaluations on the same row within a statement may differ. */
+        boolean isVolatile();
+
+        /** Returns the columns, functions, sequences and types that the expression refers to. */
+        List<View.Dependency> getDependencies();
+
+        /** Evaluates the expression. */
+        @Nullable
+        Object evaluate(@Nullable Object[] row);
+    }
+
+    /**
+     * A bound query.
+     *
+     * @param relationOids the relation that each name in a FROM clause resolved to, by its source offset
+     * @param starExpansions the quoted column list that each star stands for, by its source offset
+     */
+    record QueryDescription(
+            List<ResultColumn> columns,
+            List<View.Dependency> dependencies,
+            Map<Integer, Integer> relationOids,
+            Map<Integer, String> starExpansions) {}
+
+    /** Binds expression, with an assignment cast to targetType unless that is null. */
+    RowExpression bindExpression(
+            Catalog catalog,
+            @Nullable Table table,
+            Expression expression,
+            ExpressionKind kind,
+            @Nullable SqlType targetType);
+
+    /** Binds query without running it. */
+    QueryDescription describeQuery(Catalog catalog, Query query);
+
+    /** Runs query and passes its rows to consumer. */
+    void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer);
+
+    /** Parses the body of routine, and binds it if it is in SQL. */
+    void validateRoutine(Catalog catalog, Routine routine);
+
+    /** Passes the rows of table to consumer, in key order. */
+    void scanRows(Catalog catalog, Table table, Consumer<@Nullable Object[]> consumer);
+
+    /** Returns whether table has more than rowCount rows, and reads no more than that. */
+    boolean hasMoreRowsThan(Table table, int rowCount);
+
+    /** Returns a writer of complete rows, which enforces NOT NULL, CHECK and unique indexes but no foreign key. */
+    Consumer<@Nullable Object[]> openRowWriter(Catalog catalog, Table table);
+
+    /**
+     * Writes the entries of index for up to rowCount rows of table. An entry that already exists is kept.
+     *
+     * @param startKey null for the first rows, then the result of the previous call
+     * @return the key to continue at, or null after the last row
+     */
+    byte @Nullable [] backfillIndex(
+            Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount);
+
+    /** Checks foreignKey on all rows of table. The referenced table is table itself or is in catalog. */
+    void validateForeignKey(Catalog catalog, Table table, ForeignKey foreignKey);
+
+    /** Deletes all rows or index entries stored under storageId. */
+    void deleteStorage(int storageId);
+}

@@ -1,0 +1,50 @@
+package dev.ordo.sql;
+
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.function.FunctionContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything besides the keyspace and the parameters that a statement depends on. An implementation that returns the
+ * same values in the same order makes the statement produce the same result and the same writes.
+ */
+public interface ExecutionContext extends FunctionContext {
+    /** Returns the role whose privileges apply. */
+    String getRoleName();
+
+    /** Returns the schema names of {@code search_path}, with {@code $user} unexpanded. Reuse the list instance. */
+    List<String> getSearchPath();
+
+    /** Returns a value that no other call at any site returns: the key of a row in a table without a primary key. */
+    long nextRowId();
+
+    /** Implements {@code nextval}. */
+    long nextSequenceValue(Sequence sequence);
+
+    /** Implements {@code currval}, or {@code lastval} if sequence is null. */
+    long getCurrentSequenceValue(@Nullable Sequence sequence);
+
+    /** Reports that {@code setval} has stored value in the transaction, so that {@code currval} returns it. */
+    void setCurrentSequenceValue(Sequence sequence, long value);
+
+    /**
+     * Accounts for rowCount rows read, produced or written, or as many loop iterations. Throws to enforce a budget, a
+     * timeout or a cancellation. It is called once for about every row, so it has to be cheap.
+     */
+    void chargeRows(int rowCount);
+
+    /** Sends a notice to the client. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
+    void sendNotice(String severity, SqlException notice);
+
+    /** Returns the transaction's deferred constraint checks: the same object for all of its statements. */
+    DeferredConstraints getDeferredConstraints();
+
+    /** Returns the rows of the {@link SiteObjects.Relation} called name. */
+    List<@Nullable Object[]> readSiteRelation(String name);
+
+    /** Calls the {@link SiteObjects.Function} called name. No argument is null. */
+    @Nullable
+    Object callSiteFunction(String name, Object[] arguments);
+}

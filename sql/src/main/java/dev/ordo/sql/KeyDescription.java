@@ -1,0 +1,9 @@
+package dev.ordo.sql;
+
+/**
+ * A key in SQL terms.
+ *
+ * @param tableName the schema-qualified table, or the kind of a key that belongs to none
+ * @param keyText such as {@code (trip_id, seat_no)=(7, 12)}
+ */
+public record KeyDescription(String tableName, String keyText) {}

@@ -1,0 +1,15 @@
+package dev.ordo.sql;
+
+import dev.ordo.sql.type.SqlType;
+import java.util.List;
+
+/** The signatures of the views and functions that a site implements in its {@link ExecutionContext}. */
+public record SiteObjects(List<Relation> relations, List<Function> functions) {
+    public static final SiteObjects NONE = new SiteObjects(List.of(), List.of());
+
+    /** A read-only view in pg_catalog. */
+    public record Relation(String name, List<ResultColumn> columns) {}
+
+    /** A volatile function in pg_catalog that returns null if any argument is null. */
+    public record Function(String name, List<SqlType> argumentTypes, SqlType resultType, boolean requiresSuperuser) {}
+}
