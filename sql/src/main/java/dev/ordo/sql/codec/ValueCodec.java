@@ -1,6 +1,7 @@
 package dev.ordo.sql.codec;
 
 import dev.ordo.sql.type.Interval;
+import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -60,7 +61,7 @@ public final class ValueCodec {
                         .writeInt(interval.days())
                         .writeLong(interval.micros());
             }
-            case JSONB -> out.writeString(value.toString());
+            case JSONB -> out.writeString(Json.format(((Jsonb) value).root()));
             case ARRAY, RECORD -> {
                 ByteWriter members = new ByteWriter();
                 int index = 0;
@@ -93,7 +94,7 @@ public final class ValueCodec {
                 in.skip(1);
                 yield new Interval(in.readInt(), in.readInt(), in.readLong());
             }
-            case JSONB -> new Jsonb(in.readString());
+            case JSONB -> Json.parse(in.readString());
             case ARRAY, RECORD -> {
                 int length = in.readVarInt();
                 int end = in.position() + length;

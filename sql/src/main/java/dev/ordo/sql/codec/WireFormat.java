@@ -1,19 +1,240 @@
 package dev.ordo.sql.codec;
 
+import static dev.ordo.sql.type.DateTimes.MICROS_PER_DAY;
+
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateTimeFormat;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.Interval;
+import dev.ordo.sql.type.Modifiers;
+import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Utf8;
 import dev.ordo.sql.type.ValueContext;
+import dev.ordo.sql.type.Values;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The text and binary formats of non-null values in the PostgreSQL protocol, without the length word. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class WireFormat {
+    private static final int NUMERIC_NEGATIVE = 0x4000;
+    private static final int JSONB_VERSION = 1;
+
     private WireFormat() {}
+
     /** Decodes and validates a value that a client sent. */
     public static Object decode(SqlType type, boolean isBinary, byte[] bytes, ValueContext context) {
-        throw SqlException.unsupported("decode");
+        if (!isBinary) {
+            return TextFormat.parse(type, Utf8.decode(bytes, 0, bytes.length), context);
+        }
+        ByteReader in = new ByteReader(bytes);
+        try {
+            Object value = decodeBinary(type, in, context);
+            checkFormat(!in.hasRemaining(), type);
+            return Modifiers.apply(type, value, false);
+        } catch (IndexOutOfBoundsException e) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "insufficient data in a binary value of type " + type.displayName(),
+                    e);
+        }
     }
+
     /** Appends {@code value} to {@code out}. */
     public static void encode(SqlType type, boolean isBinary, Object value, ByteWriter out, ValueContext context) {
-        throw SqlException.unsupported("encode");
+        if (!isBinary) {
+            out.writeUtf8(TextFormat.format(type, value, context));
+            return;
+        }
+        switch (type.kind()) {
+            case INTEGER, OBJECT_ID, TIME, TIMESTAMP, TIMESTAMPTZ -> writeInteger(out, (Long) value, type.length());
+            case TEXT, PADDED_TEXT, JSON, PSEUDO, ENUM -> out.writeUtf8(TextFormat.format(type, value, context));
+            case BOOLEAN -> out.writeBoolean((Boolean) value);
+            case DATE -> out.writeInt(Math.clamp((Long) value, Integer.MIN_VALUE, Integer.MAX_VALUE));
+            case FLOAT ->
+                writeInteger(
+                        out,
+                        type.length() == 4
+                                ? Float.floatToIntBits(((Double) value).floatValue())
+                                : Double.doubleToLongBits((Double) value),
+                        type.length());
+            case NUMERIC -> encodeNumeric((BigDecimal) value, out);
+            case BYTEA -> out.writeBytes((byte[]) value);
+            case INTERVAL ->
+                out.writeLong(((Interval) value).micros())
+                        .writeInt(((Interval) value).days())
+                        .writeInt(((Interval) value).months());
+            case UUID ->
+                out.writeLong(((UUID) value).getMostSignificantBits())
+                        .writeLong(((UUID) value).getLeastSignificantBits());
+            case JSONB -> out.writeByte(JSONB_VERSION).writeUtf8(TextFormat.format(type, value, context));
+            case ARRAY, RECORD -> encodeMembers(type, Values.asList(value), out, context);
+        }
+    }
+
+    private static void writeInteger(ByteWriter out, long value, int byteCount) {
+        switch (byteCount) {
+            case 8 -> out.writeLong(value);
+            case 4 -> out.writeInt((int) value);
+            default -> out.writeShort((int) value);
+        }
+    }
+
+    private static Object decodeBinary(SqlType type, ByteReader in, ValueContext context) {
+        return switch (type.kind()) {
+            case INTEGER ->
+                type.length() == 8 ? in.readLong() : type.length() == 4 ? (long) in.readInt() : (long) in.readShort();
+            case TEXT, PADDED_TEXT, JSON, PSEUDO, ENUM, JSONB -> {
+                checkFormat(type.kind() != TypeKind.JSONB || in.readByte() == JSONB_VERSION, type);
+                int length = in.remaining();
+                yield TextFormat.parse(type, Utf8.decode(in.array(), in.skip(length), length), context);
+            }
+            case OBJECT_ID -> Integer.toUnsignedLong(in.readInt());
+            case BOOLEAN -> in.readBoolean();
+            case FLOAT ->
+                type.length() == 4
+                        ? (double) Float.intBitsToFloat(in.readInt())
+                        : Double.longBitsToDouble(in.readLong());
+            case NUMERIC -> decodeNumeric(in);
+            case BYTEA -> in.readBytes(in.remaining());
+            case DATE -> {
+                int date = in.readInt();
+                yield date == Integer.MAX_VALUE
+                        ? Long.MAX_VALUE
+                        : date == Integer.MIN_VALUE ? Long.MIN_VALUE : DateTimes.checkDate(date);
+            }
+            case TIME -> {
+                long time = in.readLong();
+                if (time < 0 || time > MICROS_PER_DAY) {
+                    throw DateTimes.createOverflow("time");
+                }
+                yield time;
+            }
+            case TIMESTAMP, TIMESTAMPTZ -> {
+                long timestamp = in.readLong();
+                yield DateTimes.isFinite(timestamp) ? DateTimes.checkTimestamp(timestamp) : timestamp;
+            }
+            case INTERVAL -> {
+                long micros = in.readLong();
+                int days = in.readInt();
+                yield new Interval(in.readInt(), days, micros);
+            }
+            case UUID -> new UUID(in.readLong(), in.readLong());
+            case ARRAY -> decodeArray(type, in, context);
+            case RECORD -> throw SqlException.unsupported("input of type record");
+        };
+    }
+
+    /** Writes the digit count, weight, sign and scale, then the digits in base 10000. */
+    private static void encodeNumeric(BigDecimal value, ByteWriter out) {
+        int fractionGroupCount = Math.ceilDiv(value.scale(), 4);
+        String digits = value.signum() == 0
+                ? ""
+                : value.abs()
+                        .movePointRight(fractionGroupCount * 4)
+                        .toBigInteger()
+                        .toString();
+        digits = "0".repeat(Math.floorMod(-digits.length(), 4)) + digits;
+        int groupCount = digits.length() / 4;
+        int weight = digits.isEmpty() ? 0 : groupCount - fractionGroupCount - 1;
+        while (groupCount > 0 && digits.startsWith("0000", groupCount * 4 - 4)) {
+            groupCount--;
+        }
+        out.writeShort(groupCount)
+                .writeShort(weight)
+                .writeShort(value.signum() < 0 ? NUMERIC_NEGATIVE : 0)
+                .writeShort(value.scale());
+        for (int i = 0; i < groupCount; i++) {
+            out.writeShort(Integer.parseInt(digits, i * 4, i * 4 + 4, 10));
+        }
+    }
+
+    private static BigDecimal decodeNumeric(ByteReader in) {
+        int groupCount = Short.toUnsignedInt(in.readShort());
+        int weight = in.readShort();
+        int sign = in.readShort();
+        int scale = in.readShort();
+        if (sign < 0) {
+            throw Numerics.createNonFiniteError();
+        }
+        checkFormat(
+                (sign == 0 || sign == NUMERIC_NEGATIVE) && scale >= 0 && scale <= Numerics.MAX_SCALE, Types.NUMERIC);
+        StringBuilder digits = new StringBuilder(sign == 0 ? "0" : "-0");
+        for (int i = 0; i < groupCount; i++) {
+            int group = in.readShort();
+            checkFormat(group >= 0 && group <= 9999, Types.NUMERIC);
+            DateTimeFormat.appendPadded(digits, group, 4);
+        }
+        return Numerics.normalize(new BigDecimal(digits.toString())
+                .scaleByPowerOfTen((weight + 1 - groupCount) * 4)
+                .setScale(scale, RoundingMode.DOWN));
+    }
+
+    private static void encodeMembers(
+            SqlType type, List<@Nullable Object> members, ByteWriter out, ValueContext context) {
+        if (type.isArray()) {
+            out.writeInt(members.isEmpty() ? 0 : 1)
+                    .writeInt(members.stream().anyMatch(Objects::isNull) ? 1 : 0)
+                    .writeInt(type.elementType().oid());
+            if (!members.isEmpty()) {
+                out.writeInt(members.size()).writeInt(type.lowerBound());
+            }
+        } else {
+            out.writeInt(members.size());
+        }
+        for (int i = 0; i < members.size(); i++) {
+            SqlType memberType = Values.getMemberType(type, i);
+            if (!type.isArray()) {
+                out.writeInt(memberType.oid());
+            }
+            int start = out.writeInt(-1).size();
+            Object member = members.get(i);
+            if (member != null) {
+                encode(memberType, true, member, out, context);
+                out.setInt(start - 4, out.size() - start);
+            }
+        }
+    }
+
+    private static List<@Nullable Object> decodeArray(SqlType type, ByteReader in, ValueContext context) {
+        int dimensionCount = in.readInt();
+        in.skip(4); // The null flag is redundant.
+        int elementOid = in.readInt();
+        checkFormat(dimensionCount >= 0, type);
+        if (elementOid != type.elementType().oid()) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "binary data has array element type " + elementOid + " instead of expected "
+                            + type.elementType().oid());
+        }
+        int elementCount = dimensionCount == 0 ? 0 : in.readInt();
+        if (dimensionCount > 1 || (dimensionCount == 1 && in.readInt() != type.lowerBound() && elementCount != 0)) {
+            throw SqlException.unsupported("an array with several dimensions or a lower bound other than 1");
+        }
+        checkFormat(elementCount >= 0, type);
+        Values.checkArrayLength(elementCount);
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (int i = 0; i < elementCount; i++) {
+            int length = in.readInt();
+            elements.add(length == -1 ? null : decode(type.elementType(), true, in.readBytes(length), context));
+        }
+        return elements;
+    }
+
+    private static void checkFormat(boolean isValid, SqlType type) {
+        if (!isValid) {
+            throw new SqlException(
+                    SqlState.INVALID_BINARY_REPRESENTATION,
+                    "incorrect binary data format for type " + type.displayName());
+        }
     }
 }

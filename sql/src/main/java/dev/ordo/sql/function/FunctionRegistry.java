@@ -1,16 +1,15 @@
 package dev.ordo.sql.function;
 
-import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** An immutable set of functions and operators. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class FunctionRegistry {
-    private static final FunctionRegistry BUILTIN = new FunctionRegistry(Map.of()).extend(List.of());
+    private static final FunctionRegistry BUILTIN = createBuiltin();
 
     private final Map<String, List<FunctionDefinition>> overloadsByName;
 
@@ -39,14 +38,14 @@ public final class FunctionRegistry {
         return overloadsByName.getOrDefault(name, List.of());
     }
 
-    /** Returns whether {@code name} is a built-in aggregate. */
+    /** Returns whether {@code name} is an aggregate in this registry. */
     public boolean isAggregate(String name) {
-        return getOverloads(name).isEmpty();
+        return hasBody(name, FunctionBody.Aggregate.class);
     }
 
-    /** Returns whether {@code name} is a built-in set-returning function. */
+    /** Returns whether {@code name} is a set-returning function in this registry. */
     public boolean isSetReturning(String name) {
-        return getOverloads(name).isEmpty();
+        return hasBody(name, FunctionBody.SetReturning.class);
     }
 
     /** Resolves a function or aggregate call, or raises 42883 or 42725. Untyped literals have {@code Types.UNKNOWN}. */
@@ -57,16 +56,53 @@ public final class FunctionRegistry {
     /** As {@link #resolveFunction(String, List)}, with user-defined overloads as further candidates. */
     public ResolvedFunction resolveFunction(
             String name, List<SqlType> argumentTypes, List<FunctionDefinition> userOverloads) {
-        throw SqlException.unsupported(name);
+        List<FunctionDefinition> overloads = new ArrayList<>(getOverloads(name));
+        overloads.addAll(userOverloads);
+        return new OverloadResolver(argumentTypes)
+                .resolve(
+                        overloads,
+                        false,
+                        () -> argumentTypes.stream()
+                                .map(SqlType::displayName)
+                                .collect(Collectors.joining(", ", name + "(", ")")));
     }
 
     /** Resolves a binary operator. LIKE is {@code ~~}, ILIKE is {@code ~~*}, and {@code !=} is {@code <>}. */
     public ResolvedFunction resolveOperator(String symbol, SqlType left, SqlType right) {
-        throw SqlException.unsupported(symbol);
+        return new OverloadResolver(List.of(left, right))
+                .resolve(
+                        getOverloads(symbol),
+                        true,
+                        () -> left.displayName() + " " + symbol + " " + right.displayName());
     }
 
     /** Resolves a prefix operator. */
     public ResolvedFunction resolvePrefixOperator(String symbol, SqlType operand) {
-        throw SqlException.unsupported(symbol);
+        return new OverloadResolver(List.of(operand))
+                .resolve(getOverloads(symbol), true, () -> symbol + " " + operand.displayName());
+    }
+
+    /** All overloads of one name have the same kind of body, so the first one decides. */
+    private boolean hasBody(String name, Class<? extends FunctionBody> bodyClass) {
+        List<FunctionDefinition> overloads = getOverloads(name);
+        return !overloads.isEmpty()
+                && bodyClass.isInstance(
+                        overloads.getFirst().binder().apply(overloads.getFirst().parameterTypes()));
+    }
+
+    private static FunctionRegistry createBuiltin() {
+        Definitions all = new Definitions();
+        ComparisonOperators.register(all);
+        IntegerFunctions.register(all);
+        NumericFunctions.register(all);
+        FloatFunctions.register(all);
+        DateTimeFunctions.register(all);
+        AggregateFunctions.register(all);
+        all.addAlias("mod", "%");
+        all.addAlias("power", "^");
+        all.addAlias("pow", "^");
+        all.addAlias("ceiling", "ceil");
+        all.addAlias("@", "abs");
+        return new FunctionRegistry(Map.of()).extend(all.toList());
     }
 }

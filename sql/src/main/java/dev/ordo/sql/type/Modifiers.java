@@ -1,0 +1,65 @@
+package dev.ordo.sql.type;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Enforces type modifiers: the length of strings and the precision of numerics and times. */
+public final class Modifiers {
+    private Modifiers() {}
+
+    /** Fits {@code value} to the modifier of {@code type}. Only an explicit cast truncates a string that is too long. */
+    public static Object apply(SqlType type, Object value, boolean isExplicit) {
+        if (type.modifier() < 0) {
+            return value;
+        }
+        return switch (type.kind()) {
+            case TEXT, PADDED_TEXT -> fitString(type, (String) value, isExplicit);
+            case NUMERIC -> fitNumeric(type, (BigDecimal) value);
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimes.roundMicros((Long) value, type.precision());
+            case INTERVAL -> {
+                Interval interval = (Interval) value;
+                yield new Interval(
+                        interval.months(), interval.days(), DateTimes.roundMicros(interval.micros(), type.precision()));
+            }
+            case ARRAY -> {
+                List<@Nullable Object> elements = new ArrayList<>();
+                for (Object element : Values.asList(value)) {
+                    elements.add(element == null ? null : apply(type.elementType(), element, isExplicit));
+                }
+                yield elements;
+            }
+            default -> value;
+        };
+    }
+
+    private static String fitString(SqlType type, String text, boolean isExplicit) {
+        int maxLength = type.precision();
+        int length = text.codePointCount(0, text.length());
+        if (length <= maxLength) {
+            return type.kind() == TypeKind.PADDED_TEXT && length < maxLength
+                    ? text + " ".repeat(maxLength - length)
+                    : text;
+        }
+        int end = text.offsetByCodePoints(0, maxLength);
+        if (!isExplicit && Values.stripPadding(text).length() > end) {
+            throw new SqlException(SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
+        }
+        return text.substring(0, end);
+    }
+
+    private static BigDecimal fitNumeric(SqlType type, BigDecimal value) {
+        BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+        if (rounded.precision() > type.precision()) {
+            throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
+                    .withDetail("A field with precision " + type.precision() + ", scale " + type.scale()
+                            + " must round to an absolute value less than 10^" + (type.precision() - type.scale())
+                            + ".");
+        }
+        return Numerics.normalize(rounded);
+    }
+}
