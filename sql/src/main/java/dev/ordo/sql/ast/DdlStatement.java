@@ -172,6 +172,21 @@ public sealed interface DdlStatement extends Statement {
     /** GRANT or REVOKE of role membership. */
     record ChangeMembership(boolean isGrant, List<String> roles, List<String> members) implements DdlStatement {}
 
+    /**
+     * {@code SCHEMA CHANGE START [ONLINE] statement}: the first transaction of a schema change that
+     * may take several. Without {@code isForcedOnline}, a small table is changed at once.
+     */
+    record StartSchemaChange(DdlStatement statement, boolean isForcedOnline) implements DdlStatement {}
+
+    /** {@code SCHEMA CHANGE STEP oid ROWS rowCount}: processes the next rows of the table. */
+    record AdvanceSchemaChange(int oid, int rowCount) implements DdlStatement {}
+
+    /** {@code SCHEMA CHANGE FINISH oid}: publishes the index or constraint after the last step. */
+    record FinishSchemaChange(int oid) implements DdlStatement {}
+
+    /** {@code SCHEMA CHANGE CANCEL oid}, or {@code CANCEL EXPIRED} if {@code oid} is 0. */
+    record CancelSchemaChange(int oid) implements DdlStatement {}
+
     /** VACUUM, ANALYZE or LOCK TABLE, which only check that the tables exist. */
     record Maintenance(String commandTag, List<QualifiedName> tables) implements DdlStatement {}
 }

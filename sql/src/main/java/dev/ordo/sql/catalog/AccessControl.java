@@ -63,6 +63,14 @@ public final class AccessControl {
         return canActAs(schema.ownerOid()) || isGranted(schema.grants(), privilege);
     }
 
+    /** Returns whether the role has the CREATE privilege on the database. */
+    public boolean canCreateSchemas() {
+        return role.isSuperuser()
+                || roleOids.stream()
+                        .anyMatch(oid ->
+                                oid != Role.PUBLIC_OID && catalog.getRole(oid).canCreateSchemas());
+    }
+
     private boolean isGranted(List<Grant> grants, Privilege privilege) {
         for (Grant grant : grants) {
             if (grant.privilege() == privilege && isMemberOf(grant.granteeOid())) {

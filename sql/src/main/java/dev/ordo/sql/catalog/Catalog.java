@@ -2,6 +2,7 @@ package dev.ordo.sql.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.error.SqlException;
@@ -54,7 +55,7 @@ public final class Catalog {
 
     private record ScopedName(int schemaOid, String name) {}
 
-    private record CommentTarget(int objectOid, int columnId) {}
+    private record ColumnKey(int objectOid, int columnId) {}
 
     private final CatalogVersion version;
     private final List<CatalogObject> objects;
@@ -67,7 +68,8 @@ public final class Catalog {
     private final Map<ScopedName, EnumDefinition> enumsByName = new HashMap<>();
     private final Map<ScopedName, List<Routine>> routinesByName = new HashMap<>();
     private final Map<Integer, List<ForeignKey>> foreignKeysByReferencedTable = new HashMap<>();
-    private final Map<CommentTarget, Comment> comments = new HashMap<>();
+    private final Map<ColumnKey, List<Sequence>> sequencesByOwner = new HashMap<>();
+    private final Map<ColumnKey, Comment> comments = new HashMap<>();
 
     Catalog(CatalogVersion version, Collection<CatalogObject> objects) {
         this.version = version;
@@ -88,8 +90,14 @@ public final class Catalog {
                 routinesByName
                         .computeIfAbsent(getScopedName(routine), _ -> new ArrayList<>())
                         .add(routine);
-            case Comment comment -> comments.put(new CommentTarget(comment.objectOid(), comment.columnId()), comment);
+            case Comment comment -> comments.put(new ColumnKey(comment.objectOid(), comment.columnId()), comment);
             case SchemaChange _ -> {}
+        }
+        if (object instanceof Sequence sequence) {
+            sequencesByOwner
+                    .computeIfAbsent(
+                            new ColumnKey(sequence.ownerTableOid(), sequence.ownerColumnId()), _ -> new ArrayList<>())
+                    .add(sequence);
         }
         if (object instanceof Table table) {
             for (Index index : table.indexes()) {
@@ -231,6 +239,11 @@ public final class Catalog {
         return List.copyOf(foreignKeysByReferencedTable.getOrDefault(tableOid, List.of()));
     }
 
+    /** Returns the sequences that are OWNED BY the column. */
+    public List<Sequence> getOwnedSequences(int tableOid, int columnId) {
+        return List.copyOf(sequencesByOwner.getOrDefault(new ColumnKey(tableOid, columnId), List.of()));
+    }
+
     /** Returns the functions and procedures called {@code name}, in search path order. */
     public List<Routine> getRoutines(QualifiedName name, List<String> searchPath) {
         List<Routine> routines = new ArrayList<>();
@@ -238,6 +251,26 @@ public final class Catalog {
             routines.addAll(routinesByName.getOrDefault(new ScopedName(schema.oid(), name.name()), List.of()));
         }
         return routines;
+    }
+
+    /** Returns the routine that {@code name} identifies, or null. Without argument types, the name must be unique. */
+    public @Nullable Routine findRoutine(ObjectName name, List<String> searchPath) {
+        List<Routine> routines = getRoutines(name.name(), searchPath);
+        List<TypeName> typeNames = name.argumentTypes();
+        if (typeNames != null && !routines.isEmpty()) {
+            List<SqlType> types = typeNames.stream()
+                    .map(typeName -> getType(typeName, searchPath))
+                    .toList();
+            return routines.stream()
+                    .filter(routine -> routine.hasInputTypes(types))
+                    .findFirst()
+                    .orElse(null);
+        }
+        if (routines.size() > 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, "function name \"" + name.name() + "\" is not unique")
+                    .withHint("Specify the argument list to select the function unambiguously.");
+        }
+        return routines.isEmpty() ? null : routines.getFirst();
     }
 
     public @Nullable EnumDefinition findEnum(QualifiedName name, List<String> searchPath) {
@@ -292,7 +325,7 @@ public final class Catalog {
 
     /** Returns the comment on a column, or on the object itself if {@code columnId} is 0. */
     public @Nullable Comment findComment(int objectOid, int columnId) {
-        return comments.get(new CommentTarget(objectOid, columnId));
+        return comments.get(new ColumnKey(objectOid, columnId));
     }
 
     /** Returns the name of {@code object} with its schema. */

@@ -47,7 +47,7 @@ public final class CatalogStore {
     public static void bootstrap(KeyValueTransaction transaction, String userName, String passwordVerifier) {
         CatalogEditor editor = new CatalogEditor(transaction, new Catalog(CatalogVersion.INITIAL, List.of()));
         List<Grant> publicUsage = List.of(new Grant(Role.PUBLIC_OID, Privilege.USAGE));
-        editor.put(new Role(Role.BOOTSTRAP_OID, userName, true, true, passwordVerifier, List.of()));
+        editor.put(new Role(Role.BOOTSTRAP_OID, userName, true, true, true, passwordVerifier, List.of()));
         editor.put(new Schema(Schema.PG_CATALOG_OID, "pg_catalog", Role.BOOTSTRAP_OID, publicUsage));
         editor.put(new Schema(Schema.PUBLIC_OID, "public", Role.BOOTSTRAP_OID, publicUsage));
         editor.put(new Schema(Schema.INFORMATION_SCHEMA_OID, "information_schema", Role.BOOTSTRAP_OID, publicUsage));

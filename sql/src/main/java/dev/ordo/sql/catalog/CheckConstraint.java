@@ -7,7 +7,9 @@ import dev.ordo.sql.ast.SourceExpression;
  *
  * @param isValidated whether older rows are known to satisfy it too
  */
-public record CheckConstraint(int oid, String name, SourceExpression condition, boolean isValidated) {
+public record CheckConstraint(int oid, String name, SourceExpression condition, boolean isValidated)
+        implements TableMember {
+    @Override
     public CheckConstraint withName(String newName) {
         return new CheckConstraint(oid, newName, condition, isValidated);
     }

@@ -23,8 +23,10 @@ public record ForeignKey(
         ReferentialAction onDelete,
         ReferentialAction onUpdate,
         Deferrability deferrability,
-        boolean isValidated) {
+        boolean isValidated)
+        implements TableMember {
 
+    @Override
     public ForeignKey withName(String newName) {
         return copy(newName, isValidated);
     }

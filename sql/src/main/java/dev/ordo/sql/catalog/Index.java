@@ -1,7 +1,9 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,8 @@ public record Index(
         Kind kind,
         List<Key> keys,
         @Nullable SourceExpression predicate,
-        State state) {
+        State state)
+        implements TableMember {
 
     /** What created the index. */
     public enum Kind {
@@ -51,6 +54,15 @@ public record Index(
             boolean descending,
             boolean nullsFirst) {}
 
+    /** Returns the name that PostgreSQL derives from a key's {@code expression}. */
+    public static String getKeyName(Expression expression) {
+        return switch (expression) {
+            case Expression.ColumnReference column -> column.name();
+            case Expression.FunctionCall call -> call.name().name();
+            default -> "expr";
+        };
+    }
+
     public boolean isUnique() {
         return kind != Kind.PLAIN;
     }
@@ -64,11 +76,26 @@ public record Index(
         return state == State.READABLE;
     }
 
+    /** Returns the expressions of the keys, then the predicate. */
+    public List<SourceExpression> getExpressions() {
+        List<SourceExpression> expressions = new ArrayList<>();
+        for (Key key : keys) {
+            if (key.expression() != null) {
+                expressions.add(key.expression());
+            }
+        }
+        if (predicate != null) {
+            expressions.add(predicate);
+        }
+        return expressions;
+    }
+
     /** Returns the column id of each key, 0 for an expression. */
     public List<Integer> getColumnIds() {
         return keys.stream().map(Key::columnId).toList();
     }
 
+    @Override
     public Index withName(String newName) {
         return new Index(oid, newName, storageId, kind, keys, predicate, state);
     }

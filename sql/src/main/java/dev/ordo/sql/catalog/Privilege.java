@@ -1,5 +1,7 @@
 package dev.ordo.sql.catalog;
 
+import java.util.List;
+
 /** The privileges of GRANT, in the order in which access control lists show them. */
 public enum Privilege {
     INSERT('a'),
@@ -13,10 +15,23 @@ public enum Privilege {
     USAGE('U'),
     CREATE('C');
 
+    /** The privileges that a schema can have. */
+    public static final List<Privilege> SCHEMA_PRIVILEGES = List.of(USAGE, CREATE);
+
     private final char abbreviation;
 
     Privilege(char abbreviation) {
         this.abbreviation = abbreviation;
+    }
+
+    /** Returns the privileges that {@code object} can have. */
+    public static List<Privilege> getApplicable(SchemaObject object) {
+        return switch (object) {
+            case Sequence _ -> List.of(SELECT, UPDATE, USAGE);
+            case Relation _ -> List.of(INSERT, SELECT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER);
+            case Routine _ -> List.of(EXECUTE);
+            case EnumDefinition _ -> List.of(USAGE);
+        };
     }
 
     /** Returns the letter in an access control list. */

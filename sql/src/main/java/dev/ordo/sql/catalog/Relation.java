@@ -1,5 +1,7 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,22 @@ public sealed interface Relation extends SchemaObject permits Table, View, Seque
         return null;
     }
 
+    /** Returns the column called {@code columnName}, or throws 42703. */
+    default Column getColumn(String columnName) {
+        Column column = findColumn(columnName);
+        if (column == null) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name()));
+        }
+        return column;
+    }
+
+    /** Returns the column with {@code columnId}. */
+    default Column getColumn(int columnId) {
+        return columns().get(getColumnIndex(columnId));
+    }
+
     /** Returns the index in {@link #columns()} of the column with {@code columnId}. */
     default int getColumnIndex(int columnId) {
         List<Column> columns = columns();
@@ -27,10 +45,5 @@ public sealed interface Relation extends SchemaObject permits Table, View, Seque
             }
         }
         throw new IllegalArgumentException("relation=%s has no columnId=%d".formatted(name(), columnId));
-    }
-
-    /** Returns the column with {@code columnId}. */
-    default Column getColumn(int columnId) {
-        return columns().get(getColumnIndex(columnId));
     }
 }

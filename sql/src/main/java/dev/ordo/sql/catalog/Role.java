@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A user or group. A role inherits the privileges of the roles in {@code memberOf}, but not {@code
  * isSuperuser}.
  *
+ * @param canCreateSchemas the CREATE privilege on the database
  * @param passwordVerifier {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}, or null if the
  *     role has no password
  */
@@ -15,6 +16,7 @@ public record Role(
         String name,
         boolean isSuperuser,
         boolean canLogin,
+        boolean canCreateSchemas,
         @Nullable String passwordVerifier,
         List<Integer> memberOf)
         implements CatalogObject {
@@ -23,6 +25,18 @@ public record Role(
 
     /** The administrator that a cluster is created with. */
     public static final int BOOTSTRAP_OID = 10;
+
+    public Role withName(String newName) {
+        return new Role(oid, newName, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf);
+    }
+
+    public Role withSchemaCreation(boolean isAllowed) {
+        return new Role(oid, name, isSuperuser, canLogin, isAllowed, passwordVerifier, memberOf);
+    }
+
+    public Role withMemberships(List<Integer> newMemberOf) {
+        return new Role(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, newMemberOf);
+    }
 
     @Override
     public String toString() {

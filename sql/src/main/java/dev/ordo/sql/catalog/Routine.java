@@ -4,6 +4,7 @@ import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,33 @@ public record Routine(
                 .toList();
     }
 
+    /** Returns the types that identify the routine among those with its name. */
+    public List<SqlType> getInputTypes() {
+        return getInputParameters().stream().map(Parameter::type).toList();
+    }
+
+    /** Returns whether the input parameters have {@code types}, whatever their modifiers. */
+    public boolean hasInputTypes(List<SqlType> types) {
+        return getInputTypes().stream()
+                .map(SqlType::oid)
+                .toList()
+                .equals(types.stream().map(SqlType::oid).toList());
+    }
+
+    /** Returns a copy in which {@code mapper} has replaced every default value. */
+    public Routine mapExpressions(UnaryOperator<SourceExpression> mapper) {
+        List<Parameter> newParameters = parameters.stream()
+                .map(parameter -> parameter.defaultValue() == null
+                        ? parameter
+                        : new Parameter(
+                                parameter.name(),
+                                parameter.mode(),
+                                parameter.type(),
+                                mapper.apply(parameter.defaultValue())))
+                .toList();
+        return copy(header, newParameters);
+    }
+
     /** Returns the parameters that form the result. */
     public List<Parameter> getOutputParameters() {
         return parameters.stream()
@@ -65,10 +93,14 @@ public record Routine(
 
     @Override
     public Routine withHeader(ObjectHeader newHeader) {
+        return copy(newHeader, parameters);
+    }
+
+    private Routine copy(ObjectHeader newHeader, List<Parameter> newParameters) {
         return new Routine(
                 newHeader,
                 isProcedure,
-                parameters,
+                newParameters,
                 returnType,
                 returnRelationOid,
                 returnsSet,

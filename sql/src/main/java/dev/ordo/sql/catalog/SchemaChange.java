@@ -1,17 +1,15 @@
 package dev.ordo.sql.catalog;
 
+import java.util.List;
+
 /**
  * An index build or constraint validation that spans several transactions and has not finished.
  *
- * @param targetOid the write-only index or the unvalidated constraint
- * @param columnId the column of SET NOT NULL, otherwise 0
+ * @param memberOids the write-only indexes and unvalidated constraints of the table to complete
+ * @param notNullColumnIds the columns that become NOT NULL; until then a temporary check among the
+ *     members stands for that
+ * @param addsMembers whether the change created its members, so that cancellation removes them
  */
-public record SchemaChange(int oid, Kind kind, int tableOid, int targetOid, int columnId) implements CatalogObject {
-    /** The statement that the change executes. */
-    public enum Kind {
-        CREATE_INDEX,
-        ADD_CONSTRAINT,
-        VALIDATE_CONSTRAINT,
-        SET_NOT_NULL
-    }
-}
+public record SchemaChange(
+        int oid, int tableOid, List<Integer> memberOids, List<Integer> notNullColumnIds, boolean addsMembers)
+        implements CatalogObject {}

@@ -1,6 +1,12 @@
 package dev.ordo.sql.catalog;
 
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.ast.SourceExpression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +49,97 @@ public record Table(
             }
         }
         return null;
+    }
+
+    /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
+    public List<TableMember> getConstraints() {
+        List<TableMember> constraints =
+                new ArrayList<>(indexes.stream().filter(Index::isConstraint).toList());
+        constraints.addAll(checks);
+        constraints.addAll(foreignKeys);
+        return constraints;
+    }
+
+    /** Returns the constraint called {@code constraintName}, or null. */
+    public @Nullable TableMember findConstraint(String constraintName) {
+        return getConstraints().stream()
+                .filter(member -> member.name().equals(constraintName))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the index or constraint with {@code memberOid}, or null. */
+    public @Nullable TableMember findMember(int memberOid) {
+        return Stream.<List<? extends TableMember>>of(indexes, checks, foreignKeys)
+                .flatMap(List::stream)
+                .filter(member -> member.oid() == memberOid)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns a copy that has {@code member}, in place of the one with the same oid if there is any. */
+    public Table withMember(TableMember member) {
+        return switch (member) {
+            case Index index -> withIndexes(replaceOrAppend(indexes, index, Index::oid));
+            case CheckConstraint check -> withChecks(replaceOrAppend(checks, check, CheckConstraint::oid));
+            case ForeignKey key -> withForeignKeys(replaceOrAppend(foreignKeys, key, ForeignKey::oid));
+        };
+    }
+
+    public Table withoutMember(int memberOid) {
+        return withIndexes(indexes.stream()
+                        .filter(index -> index.oid() != memberOid)
+                        .toList())
+                .withChecks(checks.stream()
+                        .filter(check -> check.oid() != memberOid)
+                        .toList())
+                .withForeignKeys(foreignKeys.stream()
+                        .filter(key -> key.oid() != memberOid)
+                        .toList());
+    }
+
+    /** Returns a copy that has {@code column}, in place of the one with the same id if there is any. */
+    public Table withColumn(Column column) {
+        return withColumns(replaceOrAppend(columns, column, Column::id));
+    }
+
+    /** Returns a copy in which {@code mapper} has replaced every stored expression. */
+    public Table mapExpressions(UnaryOperator<SourceExpression> mapper) {
+        return withColumns(columns.stream()
+                        .map(column -> column.withDefault(mapNullable(column.defaultValue(), mapper), column.identity())
+                                .withGeneration(mapNullable(column.generation(), mapper)))
+                        .toList())
+                .withChecks(checks.stream()
+                        .map(check -> check.withCondition(mapper.apply(check.condition())))
+                        .toList())
+                .withIndexes(indexes.stream()
+                        .map(index -> index.withDefinition(
+                                index.keys().stream()
+                                        .map(key -> new Index.Key(
+                                                key.columnId(),
+                                                mapNullable(key.expression(), mapper),
+                                                key.type(),
+                                                key.descending(),
+                                                key.nullsFirst()))
+                                        .toList(),
+                                mapNullable(index.predicate(), mapper)))
+                        .toList());
+    }
+
+    private static @Nullable SourceExpression mapNullable(
+            @Nullable SourceExpression expression, UnaryOperator<SourceExpression> mapper) {
+        return expression == null ? null : mapper.apply(expression);
+    }
+
+    private static <T> List<T> replaceOrAppend(List<T> items, T item, ToIntFunction<T> idGetter) {
+        List<T> result = new ArrayList<>(items);
+        int position = Iterables.indexOf(items, other -> idGetter.applyAsInt(other) == idGetter.applyAsInt(item));
+        if (position < 0) {
+            result.add(item);
+        } else {
+            result.set(position, item);
+        }
+        return List.copyOf(result);
     }
 
     /** Returns the index with {@code indexOid}. */

@@ -52,6 +52,7 @@ final class CommandParser {
             case "truncate" -> parseTruncate();
             case "vacuum" -> parseMaintenance("VACUUM");
             case "analyze", "analyse" -> parseMaintenance("ANALYZE");
+            case "schema" -> parseSchemaChange();
             case "lock" -> parseLock();
             default -> {
                 tokens.rewind(mark);
@@ -122,6 +123,30 @@ final class CommandParser {
             tokens.parseOptionalIdentifierList();
             return table;
         }));
+    }
+
+    private Statement parseSchemaChange() {
+        tokens.expect("change");
+        return switch (tokens.expectAny("start", "step", "finish", "cancel")) {
+            case "start" -> {
+                boolean isForcedOnline = tokens.accept("online");
+                boolean isCreate = tokens.expectAny("create", "alter").equals("create");
+                DdlStatement statement =
+                        isCreate ? new CreateParser(parser).parseCreate() : new AlterParser(parser).parseAlter();
+                yield new DdlStatement.StartSchemaChange(statement, isForcedOnline);
+            }
+            case "step" -> {
+                int oid = parsePositiveInteger();
+                tokens.expect("rows");
+                yield new DdlStatement.AdvanceSchemaChange(oid, parsePositiveInteger());
+            }
+            case "finish" -> new DdlStatement.FinishSchemaChange(parsePositiveInteger());
+            default -> new DdlStatement.CancelSchemaChange(tokens.accept("expired") ? 0 : parsePositiveInteger());
+        };
+    }
+
+    private int parsePositiveInteger() {
+        return Math.clamp(tokens.expectLong(), 1, Integer.MAX_VALUE);
     }
 
     private Statement parseLock() {

@@ -1,5 +1,6 @@
 package dev.ordo.sql.parser;
 
+import dev.ordo.sql.ast.QualifiedName;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
 
@@ -50,6 +51,11 @@ public final class Identifiers {
             isPlain = (c >= 'a' && c <= 'z') || c == '_' || (index > 0 && c >= '0' && c <= '9');
         }
         return isPlain ? identifier : '"' + identifier.replace("\"", "\"\"") + '"';
+    }
+
+    /** Returns {@code name} as SQL text, with each part quoted only if necessary. */
+    public static String quote(QualifiedName name) {
+        return (name.schema() == null ? "" : quote(name.schema()) + ".") + quote(name.name());
     }
 
     /** Returns {@code value} as a standard SQL string literal. */

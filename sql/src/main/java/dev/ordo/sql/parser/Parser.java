@@ -1,6 +1,7 @@
 package dev.ordo.sql.parser;
 
 import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
@@ -102,6 +103,11 @@ public final class Parser {
                 parser -> parser.tokens.peek(1).is(".")
                         ? parser.tokens.expectQualifiedName()
                         : QualifiedName.of(parser.tokens.expectLabel()));
+    }
+
+    /** Parses a text of the form {@code name[(types)]}. */
+    public static ObjectName parseRoutineName(String text) {
+        return parseWhole(text, parser -> new ObjectCommandParser(parser).parseObjectName(ObjectName.Kind.FUNCTION));
     }
 
     private static <T> T parseWhole(String text, Function<Parser, T> rule) {

@@ -1,0 +1,99 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.function.FunctionRegistry;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.parser.Token;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the names of catalog objects in stored SQL text. The catalog stores names with their
+ * schema, so that they do not depend on a session's search path, and rewrites them on a rename.
+ *
+ * @param catalog resolves the names in the text, with {@code searchPath}
+ * @param nameMapper gives the name to write for an object
+ */
+public record NameRewriter(Catalog catalog, List<String> searchPath, Function<SchemaObject, QualifiedName> nameMapper) {
+    /** Rewrites the names of enum types, user-defined functions and sequences in {@code expression}. */
+    public SourceExpression rewriteExpression(SourceExpression expression) {
+        String text = expression.text();
+        return Parser.parseExpression(
+                rewriteText(text, Parser.parseExpression(text).expression()));
+    }
+
+    /** As {@link #rewriteExpression}, and also the relations that have a schema; the others are WITH queries. */
+    public String rewriteQuery(String queryText) {
+        return rewriteText(queryText, Parser.parseQuery(queryText));
+    }
+
+    private String rewriteText(String text, Object tree) {
+        TextEditor editor = new TextEditor(text);
+        for (TypeName type : SyntaxTrees.findAll(tree, TypeName.class)) {
+            if (type.name().schema() != null || Types.findByName(type.name().name()) == null) {
+                replaceName(editor, type.name(), catalog.findEnum(type.name(), searchPath));
+            }
+        }
+        for (Expression.FunctionCall call : SyntaxTrees.findAll(tree, Expression.FunctionCall.class)) {
+            List<Routine> routines = catalog.getRoutines(call.name(), searchPath);
+            boolean canBeBuiltin = call.name().schema() == null
+                    && !FunctionRegistry.getBuiltin()
+                            .getOverloads(call.name().name())
+                            .isEmpty();
+            if (!routines.isEmpty() && !canBeBuiltin) {
+                replaceName(editor, call.name(), routines.getFirst());
+            }
+        }
+        for (FromItem.Relation item : SyntaxTrees.findAll(tree, FromItem.Relation.class)) {
+            Relation relation = item.name().schema() == null ? null : catalog.findRelation(item.name(), searchPath);
+            if (relation != null) {
+                QualifiedName name = nameMapper.apply(relation);
+                boolean needsAlias =
+                        item.alias() == null && !name.name().equals(item.name().name());
+                editor.replaceName(
+                        item.name().position(),
+                        Identifiers.quote(name)
+                                + (needsAlias
+                                        ? " AS " + Identifiers.quote(item.name().name())
+                                        : ""));
+            }
+        }
+        rewriteRelationLiterals(editor);
+        return editor.getText();
+    }
+
+    private void replaceName(TextEditor editor, QualifiedName name, @Nullable SchemaObject object) {
+        if (object != null) {
+            editor.replaceName(name.position(), Identifiers.quote(nameMapper.apply(object)));
+        }
+    }
+
+    /** Rewrites {@code 'name'::regclass} and {@code nextval('name')}. */
+    private void rewriteRelationLiterals(TextEditor editor) {
+        List<Token> tokens = editor.getTokens();
+        for (int index = 0; index + 2 < tokens.size(); index++) {
+            Token token = tokens.get(index);
+            boolean isCast =
+                    tokens.get(index + 1).is("::") && tokens.get(index + 2).is("regclass");
+            boolean isArgument = index >= 2
+                    && tokens.get(index - 2).is("nextval")
+                    && tokens.get(index + 1).is(")");
+            if (token.kind() == Token.Kind.STRING && (isCast || isArgument)) {
+                Relation relation = catalog.findRelation(Parser.parseQualifiedName(token.text()), searchPath);
+                if (relation != null) {
+                    String literal = Identifiers.quoteLiteral(Identifiers.quote(nameMapper.apply(relation)));
+                    editor.replaceToken(token, isCast ? literal : literal + "::regclass");
+                }
+            }
+        }
+    }
+}

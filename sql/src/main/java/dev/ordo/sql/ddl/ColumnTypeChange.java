@@ -1,0 +1,151 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.DdlSupport.RowExpression;
+import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.ast.SequenceOption;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** ALTER COLUMN TYPE. It rewrites the table unless the new type stores every old value identically. */
+final class ColumnTypeChange {
+    private final DdlContext context;
+    private final Table table;
+    private final Column column;
+    private final SqlType newType;
+    private final AlterTableAction.SetType action;
+
+    ColumnTypeChange(DdlContext context, Table table, AlterTableAction.SetType action) {
+        this.context = context;
+        this.table = table;
+        this.column = table.getColumn(action.column());
+        this.newType = context.getType(action.type());
+        this.action = action;
+    }
+
+    void apply() {
+        checkDependents();
+        SourceExpression source = action.conversion() != null
+                ? action.conversion()
+                : Parser.parseExpression(Identifiers.quote(column.name()));
+        RowExpression conversion = context.bind(table, source, ExpressionKind.CHECK, newType);
+        Table newTable = createNewDefinition();
+        boolean needsRewrite = action.conversion() != null || !isWidening(column.type(), newType);
+        if (needsRewrite) {
+            int columnIndex = table.getColumnIndex(column.id());
+            new TableStorage(context).rewrite(table, newTable, row -> {
+                @Nullable Object[] newRow = row.clone();
+                newRow[columnIndex] = conversion.evaluate(row);
+                return newRow;
+            });
+        } else {
+            context.editor.put(newTable);
+        }
+        checkForeignKeys(needsRewrite);
+        if (column.identity() != Column.Identity.NONE) {
+            for (Sequence sequence : context.getCatalog().getOwnedSequences(table.oid(), column.id())) {
+                new SequenceCommands(context)
+                        .applyOptions(sequence, List.of(new SequenceOption.DataType(action.type())));
+            }
+        }
+    }
+
+    private void checkDependents() {
+        for (View view : context.getCatalog().getObjects(View.class)) {
+            if (view.dependencies().contains(new View.Dependency(table.oid(), column.id()))) {
+                throw new SqlException(
+                                SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
+                        .withDetail("view %s depends on column \"%s\"".formatted(view.name(), column.name()));
+            }
+        }
+        for (Column other : table.columns()) {
+            if (other.generation() != null
+                    && DdlContext.getColumnNames(other.generation()).contains(column.name())) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a generated column");
+            }
+        }
+        if (column.generation() != null && action.conversion() != null) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_DEFINITION, "cannot specify USING when altering type of generated column");
+        }
+    }
+
+    private Table createNewDefinition() {
+        Table newTable = table.withColumn(column.withType(newType));
+        ColumnCommands.checkColumns(newTable.columns());
+        SourceExpression valueSource = column.generation() != null ? column.generation() : column.defaultValue();
+        if (valueSource != null) {
+            context.bind(newTable, valueSource, ExpressionKind.CHECK, newType);
+        }
+        for (CheckConstraint check : table.checks()) {
+            context.bind(newTable, check.condition(), ExpressionKind.CHECK, Types.BOOL);
+        }
+        List<Index> indexes = new ArrayList<>();
+        for (Index index : table.indexes()) {
+            if (index.predicate() != null) {
+                context.bind(newTable, index.predicate(), ExpressionKind.IMMUTABLE, Types.BOOL);
+            }
+            indexes.add(index.withDefinition(
+                    index.keys().stream()
+                            .map(key -> new IndexCommands(context)
+                                    .createKey(
+                                            newTable,
+                                            key.columnId(),
+                                            key.expression(),
+                                            key.descending(),
+                                            key.nullsFirst()))
+                            .toList(),
+                    index.predicate()));
+        }
+        return newTable.withIndexes(List.copyOf(indexes));
+    }
+
+    private static boolean isWidening(SqlType oldType, SqlType newType) {
+        if (oldType.kind() != newType.kind()) {
+            return false;
+        }
+        boolean hasRoom =
+                newType.precision() < 0 || (oldType.precision() >= 0 && oldType.precision() <= newType.precision());
+        return oldType.equals(newType)
+                || switch (newType.kind()) {
+                    case INTEGER -> oldType.length() <= newType.length();
+                    case TEXT -> hasRoom && (newType.isSameAs(Types.TEXT) || newType.isSameAs(Types.VARCHAR));
+                    case NUMERIC -> hasRoom && (newType.precision() < 0 || oldType.scale() == newType.scale());
+                    case TIME, TIMESTAMP, TIMESTAMPTZ -> hasRoom;
+                    default -> false;
+                };
+    }
+
+    private void checkForeignKeys(boolean valuesChanged) {
+        List<ForeignKey> keys = new ArrayList<>();
+        table.foreignKeys().stream()
+                .filter(key -> key.columnIds().contains(column.id()))
+                .forEach(keys::add);
+        context.getCatalog().getReferencingKeys(table.oid()).stream()
+                .filter(key -> key.referencedColumnIds().contains(column.id()))
+                .forEach(keys::add);
+        for (ForeignKey key : keys) {
+            Table referencing = context.getTable(key.tableOid());
+            new ForeignKeyBuilder(context).checkTypes(key);
+            if (valuesChanged && key.isValidated()) {
+                context.support.validateForeignKey(context.getCatalog(), referencing, key);
+            }
+        }
+    }
+}

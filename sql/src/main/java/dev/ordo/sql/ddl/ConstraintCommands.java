@@ -1,0 +1,233 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds, validates and renames constraints. A member is first defined, which makes writers enforce
+ * it, and then completed for the existing rows.
+ */
+final class ConstraintCommands {
+    /** ADD PRIMARY KEY rewrites a table of up to this many rows in key order, and indexes a larger one. */
+    static final int MAX_CLUSTERING_ROW_COUNT = 100_000;
+
+    private final DdlContext context;
+
+    ConstraintCommands(DdlContext context) {
+        this.context = context;
+    }
+
+    static TableMember getConstraint(Table table, String name) {
+        TableMember constraint = table.findConstraint(name);
+        if (constraint == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, describe(table, name) + " does not exist");
+        }
+        return constraint;
+    }
+
+    static String describe(Table table, String constraintName) {
+        return "constraint \"%s\" of relation \"%s\"".formatted(constraintName, table.name());
+    }
+
+    /** Returns whether adding {@code constraint} has to read the table's rows. */
+    static boolean needsCompletion(TableConstraint constraint) {
+        return switch (constraint) {
+            case TableConstraint.Key key -> key.indexName() == null;
+            case TableConstraint.Check check -> !check.notValid();
+            case TableConstraint.ForeignKey key -> !key.notValid();
+        };
+    }
+
+    void addConstraint(Table table, TableConstraint constraint) {
+        TableMember member = defineConstraint(table, constraint);
+        if (member instanceof Index index && index.kind() == Index.Kind.PRIMARY_KEY) {
+            for (int columnId : index.getColumnIds()) {
+                Table current = context.getTable(table.oid());
+                new ColumnCommands(context).setNotNull(current, current.getColumn(columnId), true);
+            }
+            if (!index.isReadable() && !context.support.hasMoreRowsThan(table, MAX_CLUSTERING_ROW_COUNT)) {
+                cluster(context.getTable(table.oid()), index);
+                return;
+            }
+        }
+        if (needsCompletion(constraint)) {
+            completeMember(context.getTable(table.oid()), member);
+        } else {
+            context.editor.put(context.getTable(table.oid()).withMember(member));
+        }
+    }
+
+    private void cluster(Table table, Index primaryKey) {
+        Table clustered =
+                table.withMember(primaryKey.withStorage(table.storageId()).withState(Index.State.READABLE));
+        if (context.isEmpty(table)) {
+            context.editor.put(clustered);
+        } else {
+            new TableStorage(context).rewrite(table, clustered, row -> row);
+        }
+    }
+
+    /**
+     * Adds a constraint of ADD COLUMN.
+     *
+     * @param uniformColumnName the new column if all rows have the same value in it, which spares a scan
+     */
+    void addColumnConstraint(Table table, TableConstraint constraint, @Nullable String uniformColumnName) {
+        Column column = uniformColumnName == null ? null : table.getColumn(uniformColumnName);
+        if (column != null && constraint instanceof TableConstraint.ForeignKey && column.missingValue() == null) {
+            context.editor.put(table.withMember(markComplete(defineConstraint(table, constraint))));
+        } else if (column != null
+                && constraint instanceof TableConstraint.Check definition
+                && DdlContext.getColumnNames(definition.condition()).equals(List.of(column.name()))) {
+            CheckConstraint check = defineCheck(table, definition);
+            if (!context.isEmpty(table)) {
+                @Nullable Object[] row = new Object[table.columns().size()];
+                row[row.length - 1] = column.missingValue() == null
+                        ? null
+                        : TextFormat.parse(column.type(), column.missingValue(), context.execution);
+                new RowValidator(context, table).requireCheck(check).checkRow(row);
+            }
+            context.editor.put(table.withMember(check.markValidated()));
+        } else {
+            addConstraint(table, constraint);
+        }
+    }
+
+    /** Checks {@code constraint} and returns it as a member that is not yet in the table. */
+    TableMember defineConstraint(Table table, TableConstraint constraint) {
+        if (constraint.name() != null) {
+            checkConstraintName(table, constraint.name());
+        }
+        return switch (constraint) {
+            case TableConstraint.Key key -> defineKey(table, key);
+            case TableConstraint.Check check -> defineCheck(table, check);
+            case TableConstraint.ForeignKey key -> new ForeignKeyBuilder(context).defineForeignKey(table, key);
+        };
+    }
+
+    private static void checkConstraintName(Table table, String name) {
+        if (table.findConstraint(name) != null) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, describe(table, name) + " already exists");
+        }
+    }
+
+    private CheckConstraint defineCheck(Table table, TableConstraint.Check check) {
+        List<String> columnNames = DdlContext.getColumnNames(check.condition());
+        String name = check.name() != null
+                ? check.name()
+                : NameGenerator.generateName(
+                        context.getCatalog(), table, columnNames.size() == 1 ? columnNames : List.of(), "check");
+        return new CheckConstraint(
+                context.editor.allocateOid(),
+                name,
+                context.prepareForStorage(table, check.condition(), ExpressionKind.CHECK, Types.BOOL),
+                false);
+    }
+
+    private Index defineKey(Table table, TableConstraint.Key key) {
+        if (key.isPrimary() && table.indexes().stream().anyMatch(index -> index.kind() == Index.Kind.PRIMARY_KEY)) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + table.name() + "\" are not allowed");
+        }
+        Index.Kind kind = key.isPrimary() ? Index.Kind.PRIMARY_KEY : Index.Kind.UNIQUE_CONSTRAINT;
+        if (key.indexName() != null) {
+            Index index = getIndexForConstraint(table, key.indexName());
+            if (key.name() != null && !key.name().equals(index.name())) {
+                context.checkRelationName(table.schemaOid(), key.name(), false);
+                index = index.withName(key.name());
+            }
+            return index.withKind(kind);
+        }
+        if (key.columns().stream().distinct().count() < key.columns().size()) {
+            throw new SqlException(SqlState.DUPLICATE_COLUMN, "a column appears twice in the key " + key.columns());
+        }
+        IndexCommands indexes = new IndexCommands(context);
+        List<Index.Key> keys = key.columns().stream()
+                .map(name -> indexes.createKey(table, table.getColumn(name).id(), null, false, false))
+                .toList();
+        String name = key.name() != null
+                ? key.name()
+                : NameGenerator.generateName(
+                        context.getCatalog(),
+                        table,
+                        key.isPrimary() ? List.of() : key.columns(),
+                        key.isPrimary() ? "pkey" : "key");
+        return indexes.defineIndex(table, name, kind, keys, null);
+    }
+
+    private Index getIndexForConstraint(Table table, String indexName) {
+        TableIndex found = context.getCatalog()
+                .findIndex(
+                        new QualifiedName(
+                                context.getCatalog()
+                                        .getSchema(table.schemaOid())
+                                        .name(),
+                                indexName),
+                        List.of());
+        if (found == null || found.table().oid() != table.oid()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "index \"%s\" of table \"%s\" does not exist".formatted(indexName, table.name()));
+        }
+        Index index = found.index();
+        if (index.kind() != Index.Kind.UNIQUE_INDEX || !index.getExpressions().isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "index \"" + indexName
+                            + "\" must be unique, on plain columns, not partial, and not yet a constraint");
+        }
+        return index;
+    }
+
+    /** Indexes or checks all rows for {@code member} in this transaction, and stores it as complete. */
+    void completeMember(Table table, TableMember member) {
+        if (isComplete(member)) {
+            return;
+        }
+        Table extended = table.withMember(member);
+        context.editor.put(extended);
+        switch (member) {
+            case Index index ->
+                context.support.backfillIndex(context.getCatalog(), extended, index, null, Integer.MAX_VALUE);
+            case CheckConstraint check ->
+                new RowValidator(context, extended).requireCheck(check).checkAllRows();
+            case ForeignKey key -> context.support.validateForeignKey(context.getCatalog(), extended, key);
+        }
+        context.editor.put(table.withMember(markComplete(member)));
+    }
+
+    static boolean isComplete(TableMember member) {
+        return member.equals(markComplete(member));
+    }
+
+    static TableMember markComplete(TableMember member) {
+        return switch (member) {
+            case Index index -> index.withState(Index.State.READABLE);
+            case CheckConstraint check -> check.markValidated();
+            case ForeignKey key -> key.markValidated();
+        };
+    }
+
+    void renameMember(Table table, TableMember member, String newName) {
+        if (member instanceof Index) {
+            context.checkRelationName(table.schemaOid(), newName, false);
+        }
+        checkConstraintName(table, newName);
+        context.editor.put(table.withMember(member.withName(newName)));
+    }
+}

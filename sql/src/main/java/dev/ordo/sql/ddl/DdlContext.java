@@ -1,0 +1,172 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.DdlSupport.RowExpression;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.ObjectName;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogEditor;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.ObjectHeader;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.type.SqlType;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one DDL statement, and the lookups and checks that its commands share. */
+final class DdlContext {
+    final KeyValueTransaction transaction;
+    final ExecutionContext execution;
+    final DdlSupport support;
+    final CatalogEditor editor;
+    final AccessControl access;
+    final List<String> searchPath;
+
+    DdlContext(Catalog catalog, KeyValueTransaction transaction, ExecutionContext execution, DdlSupport support) {
+        this.transaction = transaction;
+        this.execution = execution;
+        this.support = support;
+        this.editor = new CatalogEditor(transaction, catalog);
+        this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
+        this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName());
+    }
+
+    /** Returns the catalog with the statement's changes so far. */
+    Catalog getCatalog() {
+        return editor.getCatalog();
+    }
+
+    Table getTable(int oid) {
+        return getCatalog().getTable(oid);
+    }
+
+    Relation getRelation(QualifiedName name) {
+        return getCatalog().getRelation(name, searchPath);
+    }
+
+    Table getTable(QualifiedName name) {
+        Relation relation = getRelation(name);
+        if (relation instanceof Table table) {
+            return table;
+        }
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + relation.name() + "\" is not a table");
+    }
+
+    /** Returns a table that the role owns and that no unfinished schema change is using. */
+    Table getTableForChange(QualifiedName name) {
+        access.checkOwner(getRelation(name));
+        return new SchemaChangeCommands(this).requireNoChange(getTable(name));
+    }
+
+    SqlType getType(TypeName name) {
+        return getCatalog().getType(name, searchPath);
+    }
+
+    Role getRole(String name) {
+        return getCatalog().getRole(name.equals(ObjectName.CURRENT_ROLE) ? execution.getRoleName() : name);
+    }
+
+    boolean isEmpty(Table table) {
+        return !support.hasMoreRowsThan(table, 0);
+    }
+
+    /** Returns the schema in which the role creates an object called {@code name}. */
+    Schema getCreationSchema(QualifiedName name) {
+        Catalog catalog = getCatalog();
+        Schema schema = name.schema() != null
+                ? catalog.getSchema(name.schema())
+                : searchPath.stream()
+                        .map(catalog::findSchema)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElseThrow(() -> new SqlException(
+                                SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+        if (schema.isSystem()) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied to create \"" + schema.name() + "." + name.name() + "\"");
+        }
+        access.checkPrivilege(schema, Privilege.CREATE);
+        return schema;
+    }
+
+    /** Creates the header of a new object that the role owns. */
+    ObjectHeader createHeader(Schema schema, String name) {
+        return new ObjectHeader(
+                editor.allocateOid(), schema.oid(), name, access.getRole().oid(), List.of());
+    }
+
+    /** Returns whether a relation can be called {@code name}; see {@link #skipOrThrow} for one that cannot. */
+    boolean checkRelationName(int schemaOid, String name, boolean ifNotExists) {
+        boolean isInUse = getCatalog().hasRelationName(schemaOid, name);
+        if (isInUse) {
+            skipOrThrow(ifNotExists, SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+        }
+        return !isInUse;
+    }
+
+    /** Sends a notice if the statement has IF [NOT] EXISTS, as {@code isConditional} tells, and throws otherwise. */
+    void skipOrThrow(boolean isConditional, SqlState state, String message) {
+        if (!isConditional) {
+            throw new SqlException(state, message);
+        }
+        sendNotice(message + ", skipping");
+    }
+
+    void sendNotice(String message) {
+        execution.sendNotice("NOTICE", new SqlException(SqlState.SUCCESSFUL_COMPLETION, message));
+    }
+
+    RowExpression bind(
+            @Nullable Table table, SourceExpression expression, ExpressionKind kind, @Nullable SqlType targetType) {
+        return support.bindExpression(getCatalog(), table, expression.expression(), kind, targetType);
+    }
+
+    /** Checks {@code expression}, and returns it as stored: objects with their schema, columns without their table. */
+    SourceExpression prepareForStorage(
+            @Nullable Table table, SourceExpression expression, ExpressionKind kind, @Nullable SqlType targetType) {
+        bind(table, expression, kind, targetType);
+        return renameColumn(createQualifier().rewriteExpression(expression), "", "");
+    }
+
+    /** Creates a rewriter that adds the schema to each name that the session's search path resolves. */
+    NameRewriter createQualifier() {
+        return new NameRewriter(getCatalog(), searchPath, getCatalog()::getQualifiedName);
+    }
+
+    /** Renames a column in a stored expression, and removes the table from all column references. */
+    static SourceExpression renameColumn(SourceExpression expression, String name, String newName) {
+        TextEditor editor = new TextEditor(expression.text());
+        for (Expression.ColumnReference column : SyntaxTrees.findAll(expression, Expression.ColumnReference.class)) {
+            editor.replaceName(
+                    column.position(), Identifiers.quote(column.name().equals(name) ? newName : column.name()));
+        }
+        return Parser.parseExpression(editor.getText());
+    }
+
+    /** Returns the names of the columns in {@code expression}, without duplicates. */
+    static List<String> getColumnNames(SourceExpression expression) {
+        return SyntaxTrees.findAll(expression, Expression.ColumnReference.class).stream()
+                .map(Expression.ColumnReference::name)
+                .distinct()
+                .toList();
+    }
+}

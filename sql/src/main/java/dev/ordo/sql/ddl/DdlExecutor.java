@@ -1,0 +1,93 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.catalog.Catalog;
+
+/** The entry point of DDL. */
+public final class DdlExecutor {
+    private DdlExecutor() {}
+
+    /**
+     * Executes {@code statement} and returns its command tag.
+     *
+     * @param catalog the current catalog of {@code transaction}
+     */
+    public static String execute(
+            DdlStatement statement,
+            Catalog catalog,
+            KeyValueTransaction transaction,
+            ExecutionContext context,
+            DdlSupport support) {
+        return execute(statement, new DdlContext(catalog, transaction, context, support));
+    }
+
+    static String execute(DdlStatement statement, DdlContext context) {
+        String commandTag = getCommandTag(statement);
+        switch (statement) {
+            case DdlStatement.CreateSchema create -> new SchemaCommands(context).createSchema(create);
+            case DdlStatement.CreateExtension create -> new SchemaCommands(context).createExtension(create.name());
+            case DdlStatement.CreateTable create -> new TableCommands(context).createTable(create);
+            case DdlStatement.CreateTableAs create -> commandTag = new TableCommands(context).createTableAs(create);
+            case DdlStatement.AlterTable alter -> new TableCommands(context).alterTable(alter);
+            case DdlStatement.Truncate truncate -> new TableCommands(context).truncate(truncate);
+            case DdlStatement.Maintenance maintenance -> maintenance.tables().forEach(context::getRelation);
+            case DdlStatement.CreateIndex create -> new IndexCommands(context).createIndex(create);
+            case DdlStatement.CreateView create -> new ViewCommands(context).createView(create);
+            case DdlStatement.CreateSequence create -> new SequenceCommands(context).createSequence(create);
+            case DdlStatement.AlterSequence alter -> new SequenceCommands(context).alterSequence(alter);
+            case DdlStatement.CreateEnum create -> new EnumCommands(context).createEnum(create);
+            case DdlStatement.AddEnumLabel add -> new EnumCommands(context).addLabel(add);
+            case DdlStatement.RenameEnumLabel rename -> new EnumCommands(context).renameLabel(rename);
+            case DdlStatement.CreateFunction create -> new RoutineCommands(context).createRoutine(create);
+            case DdlStatement.Rename rename -> new ObjectCommands(context).rename(rename);
+            case DdlStatement.ChangeOwner change -> new ObjectCommands(context).changeOwner(change);
+            case DdlStatement.ChangeSchema change -> new ObjectCommands(context).changeSchema(change);
+            case DdlStatement.Comment comment -> new ObjectCommands(context).setComment(comment);
+            case DdlStatement.Drop drop -> new DropCommands(context, drop.cascade()).drop(drop);
+            case DdlStatement.CreateRole create -> new RoleCommands(context).createRole(create);
+            case DdlStatement.AlterRole alter -> new RoleCommands(context).alterRole(alter);
+            case DdlStatement.ChangeMembership change -> new RoleCommands(context).changeMembership(change);
+            case DdlStatement.ChangePrivileges change -> new PrivilegeCommands(context, change).changePrivileges();
+            case DdlStatement.StartSchemaChange start -> commandTag = new SchemaChangeCommands(context).start(start);
+            case DdlStatement.AdvanceSchemaChange step -> commandTag = new SchemaChangeCommands(context).advance(step);
+            case DdlStatement.FinishSchemaChange finish -> new SchemaChangeCommands(context).finish(finish.oid());
+            case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
+        }
+        return commandTag;
+    }
+
+    static String getCommandTag(DdlStatement statement) {
+        return switch (statement) {
+            case DdlStatement.CreateSchema _ -> "CREATE SCHEMA";
+            case DdlStatement.CreateExtension _ -> "CREATE EXTENSION";
+            case DdlStatement.CreateTable _ -> "CREATE TABLE";
+            case DdlStatement.CreateTableAs _ -> "CREATE TABLE AS";
+            case DdlStatement.AlterTable _ -> "ALTER TABLE";
+            case DdlStatement.Truncate _ -> "TRUNCATE TABLE";
+            case DdlStatement.Maintenance maintenance -> maintenance.commandTag();
+            case DdlStatement.CreateIndex _ -> "CREATE INDEX";
+            case DdlStatement.CreateView _ -> "CREATE VIEW";
+            case DdlStatement.CreateSequence _ -> "CREATE SEQUENCE";
+            case DdlStatement.AlterSequence _ -> "ALTER SEQUENCE";
+            case DdlStatement.CreateEnum _ -> "CREATE TYPE";
+            case DdlStatement.AddEnumLabel _, DdlStatement.RenameEnumLabel _ -> "ALTER TYPE";
+            case DdlStatement.CreateFunction create -> create.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION";
+            case DdlStatement.Rename rename -> "ALTER " + rename.object().kind();
+            case DdlStatement.ChangeOwner change -> "ALTER " + change.object().kind();
+            case DdlStatement.ChangeSchema change -> "ALTER " + change.object().kind();
+            case DdlStatement.Comment _ -> "COMMENT";
+            case DdlStatement.Drop drop -> "DROP " + drop.objects().getFirst().kind();
+            case DdlStatement.CreateRole _ -> "CREATE ROLE";
+            case DdlStatement.AlterRole _ -> "ALTER ROLE";
+            case DdlStatement.ChangeMembership change -> change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE";
+            case DdlStatement.ChangePrivileges change -> change.isGrant() ? "GRANT" : "REVOKE";
+            case DdlStatement.StartSchemaChange _,
+                    DdlStatement.AdvanceSchemaChange _,
+                    DdlStatement.FinishSchemaChange _,
+                    DdlStatement.CancelSchemaChange _ -> "SCHEMA CHANGE";
+        };
+    }
+}

@@ -1,0 +1,171 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what would break if an object or a column were dropped. */
+final class DependencyFinder {
+    /** Something that CASCADE removes. */
+    sealed interface Dependent {}
+
+    record DependentObject(SchemaObject object) implements Dependent {}
+
+    record DependentMember(Table table, TableMember member) implements Dependent {}
+
+    record DependentColumn(Table table, Column column) implements Dependent {}
+
+    record DependentDefault(Table table, Column column) implements Dependent {}
+
+    private final DdlContext context;
+    private final Catalog catalog;
+
+    DependencyFinder(DdlContext context) {
+        this.context = context;
+        this.catalog = context.getCatalog();
+    }
+
+    static boolean usesType(SqlType type, SchemaObject object) {
+        return object instanceof EnumDefinition definition
+                && (type.oid() == definition.oid() || type.oid() == definition.arrayOid());
+    }
+
+    /** Returns the direct dependents of {@code object}, other than its own parts. */
+    List<Dependent> findDependents(SchemaObject object) {
+        List<Dependent> dependents = new ArrayList<>();
+        for (SchemaObject other : catalog.getObjects(SchemaObject.class)) {
+            if (other.oid() == object.oid()) {
+                continue;
+            }
+            if (other instanceof Table table) {
+                addTableParts(table, object, dependents);
+            } else if (dependsOn(other, object)) {
+                dependents.add(new DependentObject(other));
+            }
+        }
+        return dependents;
+    }
+
+    private boolean dependsOn(SchemaObject dependent, SchemaObject object) {
+        return switch (dependent) {
+            case View view ->
+                view.dependencies().stream().anyMatch(dependency -> dependency.oid() == object.oid())
+                        || view.columns().stream().anyMatch(column -> usesType(column.type(), object));
+            case Routine routine ->
+                routine.returnRelationOid() == object.oid()
+                        || usesType(routine.returnType(), object)
+                        || routine.parameters().stream()
+                                .anyMatch(parameter -> usesType(parameter.type(), object)
+                                        || refersTo(null, parameter.defaultValue(), object));
+            default -> false;
+        };
+    }
+
+    private void addTableParts(Table table, SchemaObject object, List<Dependent> dependents) {
+        for (Column column : table.columns()) {
+            if (usesType(column.type(), object) || refersTo(table, column.generation(), object)) {
+                dependents.add(new DependentColumn(table, column));
+            } else if (refersTo(table, column.defaultValue(), object)) {
+                dependents.add(new DependentDefault(table, column));
+            }
+        }
+        for (CheckConstraint check : table.checks()) {
+            if (refersTo(table, check.condition(), object)) {
+                dependents.add(new DependentMember(table, check));
+            }
+        }
+        for (Index index : table.indexes()) {
+            if (index.getExpressions().stream().anyMatch(expression -> refersTo(table, expression, object))) {
+                dependents.add(new DependentMember(table, index));
+            }
+        }
+        for (ForeignKey key : table.foreignKeys()) {
+            if (key.referencedTableOid() == object.oid()) {
+                dependents.add(new DependentMember(table, key));
+            }
+        }
+    }
+
+    private boolean refersTo(@Nullable Table table, @Nullable SourceExpression expression, SchemaObject object) {
+        if (expression == null || !expression.text().contains(object.name().replaceAll("['\"].*", ""))) {
+            return false;
+        }
+        if (object instanceof Routine) {
+            // Only the binder knows which overload a call means.
+            return context.bind(table, expression, ExpressionKind.CHECK, null).getDependencies().stream()
+                    .anyMatch(dependency -> dependency.oid() == object.oid());
+        }
+        Set<Integer> referencedOids = new HashSet<>();
+        new NameRewriter(catalog, List.of(), referenced -> {
+                    referencedOids.add(referenced.oid());
+                    return catalog.getQualifiedName(referenced);
+                })
+                .rewriteExpression(expression);
+        return referencedOids.contains(object.oid());
+    }
+
+    /** Returns the views, generated columns and foreign keys that read {@code column}. */
+    List<Dependent> findDependents(Table table, Column column) {
+        List<Dependent> dependents = new ArrayList<>();
+        for (View view : catalog.getObjects(View.class)) {
+            if (view.dependencies().contains(new View.Dependency(table.oid(), column.id()))) {
+                dependents.add(new DependentObject(view));
+            }
+        }
+        for (Column other : table.columns()) {
+            if (other.generation() != null
+                    && DdlContext.getColumnNames(other.generation()).contains(column.name())) {
+                dependents.add(new DependentColumn(table, other));
+            }
+        }
+        for (ForeignKey key : catalog.getReferencingKeys(table.oid())) {
+            if (key.referencedColumnIds().contains(column.id())) {
+                dependents.add(new DependentMember(catalog.getTable(key.tableOid()), key));
+            }
+        }
+        return dependents;
+    }
+
+    /** Returns the foreign keys that rely on {@code member}. */
+    List<Dependent> findDependents(Table table, TableMember member) {
+        return catalog.getReferencingKeys(table.oid()).stream()
+                .filter(key -> key.referencedIndexOid() == member.oid())
+                .<Dependent>map(key -> new DependentMember(catalog.getTable(key.tableOid()), key))
+                .toList();
+    }
+
+    /** Returns the indexes and constraints of {@code table} that use {@code column}, and so are dropped with it. */
+    static List<TableMember> findMembersOn(Table table, Column column) {
+        List<TableMember> members = new ArrayList<>();
+        table.foreignKeys().stream()
+                .filter(key -> key.columnIds().contains(column.id()))
+                .forEach(members::add);
+        table.checks().stream()
+                .filter(check -> DdlContext.getColumnNames(check.condition()).contains(column.name()))
+                .forEach(members::add);
+        table.indexes().stream()
+                .filter(index -> index.getColumnIds().contains(column.id())
+                        || index.getExpressions().stream()
+                                .anyMatch(expression ->
+                                        DdlContext.getColumnNames(expression).contains(column.name())))
+                .forEach(members::add);
+        return members;
+    }
+}

@@ -1,0 +1,274 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.ObjectName;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.CatalogObject;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Comment;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.ddl.DependencyFinder.Dependent;
+import dev.ordo.sql.ddl.DependencyFinder.DependentColumn;
+import dev.ordo.sql.ddl.DependencyFinder.DependentDefault;
+import dev.ordo.sql.ddl.DependencyFinder.DependentMember;
+import dev.ordo.sql.ddl.DependencyFinder.DependentObject;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Drops objects, columns and constraints. What depends on them is dropped first with CASCADE, and is an error without. */
+final class DropCommands {
+    private final DdlContext context;
+    private final boolean cascade;
+    /** The objects that the statement names. They need no CASCADE when they depend on each other. */
+    private final Set<Integer> requestedOids = new HashSet<>();
+    /** The objects whose drop has begun, which ends the recursion on cyclic dependencies. */
+    private final Set<Integer> visitedOids = new HashSet<>();
+
+    DropCommands(DdlContext context, boolean cascade) {
+        this.context = context;
+        this.cascade = cascade;
+    }
+
+    void drop(DdlStatement.Drop statement) {
+        List<Object> objects = new ArrayList<>();
+        for (ObjectName name : statement.objects()) {
+            Object object = new ObjectResolver(context).findOwnedObject(name, statement.ifExists());
+            if (object != null) {
+                checkDroppable(name, object);
+                objects.add(object);
+            }
+            if (object instanceof CatalogObject catalogObject) {
+                requestedOids.add(catalogObject.oid());
+            }
+        }
+        for (Object object : objects) {
+            switch (object) {
+                case TableIndex(Table table, Index index) -> dropMember(table.oid(), index);
+                case Schema schema -> dropSchema(schema);
+                case Role role -> {
+                    new RoleCommands(context).prepareDrop(role);
+                    removeObject(role.oid());
+                }
+                default -> dropObject((SchemaObject) object);
+            }
+        }
+    }
+
+    private void checkDroppable(ObjectName name, Object object) {
+        if (name.kind() == ObjectName.Kind.TABLE && !(object instanceof Table)) {
+            throw ObjectResolver.createWrongKindError(name);
+        }
+        if (object instanceof TableIndex(Table table, Index index) && index.isConstraint()) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop index %s because constraint %s on table %s requires it"
+                            .formatted(index.name(), index.name(), table.name()));
+        }
+        if (object instanceof Sequence sequence
+                && sequence.ownerTableOid() != 0
+                && context.getTable(sequence.ownerTableOid())
+                                .getColumn(sequence.ownerColumnId())
+                                .identity()
+                        != Column.Identity.NONE) {
+            throw new SqlException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop sequence " + sequence.name() + " because an identity column requires it");
+        }
+    }
+
+    private void dropSchema(Schema schema) {
+        dropDependents(
+                "schema " + schema.name(),
+                context.getCatalog().getObjects(SchemaObject.class).stream()
+                        .filter(object -> object.schemaOid() == schema.oid()
+                                && !(object instanceof Sequence sequence && sequence.ownerTableOid() != 0))
+                        .<Dependent>map(DependentObject::new)
+                        .toList());
+        removeObject(schema.oid());
+    }
+
+    void dropObject(SchemaObject object) {
+        if (!visitedOids.add(object.oid())) {
+            return;
+        }
+        dropDependents(describe(object), new DependencyFinder(context).findDependents(object));
+        if (object instanceof Table) {
+            new SchemaChangeCommands(context).cancelChangesOn(object.oid());
+            Table table = context.getTable(object.oid());
+            new TableStorage(context).deleteStorage(table);
+            table.indexes().forEach(index -> dropComment(index.oid(), 0));
+            table.getConstraints().forEach(constraint -> dropComment(constraint.oid(), 0));
+            removeObject(table.oid());
+            table.columns().forEach(column -> dropColumnAttachments(table, column));
+        } else {
+            if (object instanceof Sequence sequence) {
+                SequenceStore.deleteCounter(context.transaction, sequence);
+            }
+            removeObject(object.oid());
+        }
+    }
+
+    private void removeObject(int oid) {
+        context.editor.remove(oid);
+        for (Comment comment : context.getCatalog().getObjects(Comment.class)) {
+            if (comment.objectOid() == oid) {
+                context.editor.remove(comment.oid());
+            }
+        }
+    }
+
+    private void dropComment(int objectOid, int columnId) {
+        Comment comment = context.getCatalog().findComment(objectOid, columnId);
+        if (comment != null) {
+            context.editor.remove(comment.oid());
+        }
+    }
+
+    private void dropColumnAttachments(Table table, Column column) {
+        dropComment(table.oid(), column.id());
+        context.getCatalog().getOwnedSequences(table.oid(), column.id()).forEach(this::dropObject);
+    }
+
+    void dropColumn(Table table, AlterTableAction.DropColumn action) {
+        Column column = table.findColumn(action.column());
+        if (column == null) {
+            context.skipOrThrow(
+                    action.ifExists(),
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" of relation \"%s\" does not exist".formatted(action.column(), table.name()));
+        } else {
+            dropColumn(table.oid(), column);
+        }
+    }
+
+    private void dropColumn(int tableOid, Column column) {
+        new SchemaChangeCommands(context).cancelChangesOn(tableOid);
+        Table table = context.getTable(tableOid);
+        if (table.findColumn(column.name()) == null) {
+            return;
+        }
+        dropDependents(
+                describe(new DependentColumn(table, column)),
+                new DependencyFinder(context).findDependents(table, column));
+        DependencyFinder.findMembersOn(context.getTable(tableOid), column)
+                .forEach(member -> dropMember(tableOid, member));
+        table = context.getTable(tableOid);
+        context.editor.put(table.withColumns(table.columns().stream()
+                .filter(other -> other.id() != column.id())
+                .toList()));
+        dropColumnAttachments(table, column);
+    }
+
+    void dropConstraint(Table table, AlterTableAction.DropConstraint action) {
+        TableMember constraint = table.findConstraint(action.name());
+        if (constraint == null) {
+            context.skipOrThrow(
+                    action.ifExists(),
+                    SqlState.UNDEFINED_OBJECT,
+                    ConstraintCommands.describe(table, action.name()) + " does not exist");
+        } else {
+            dropMember(table.oid(), constraint);
+        }
+    }
+
+    private void dropMember(int tableOid, TableMember member) {
+        new SchemaChangeCommands(context).cancelChangesOn(tableOid);
+        Table table = context.getTable(tableOid);
+        if (table.findMember(member.oid()) == null) {
+            return;
+        }
+        dropDependents(
+                describe(new DependentMember(table, member)),
+                new DependencyFinder(context).findDependents(table, member));
+        removeMember(context.getTable(tableOid), member.oid());
+    }
+
+    /** Removes an index or constraint on which nothing depends. */
+    void removeMember(Table table, int memberOid) {
+        Table remainder = table.withoutMember(memberOid);
+        context.editor.put(remainder);
+        if (table.findMember(memberOid) instanceof Index index) {
+            if (table.isClustered(index)) {
+                new TableStorage(context).rewrite(table, remainder, row -> row);
+            } else {
+                context.support.deleteStorage(index.storageId());
+            }
+        }
+        dropComment(memberOid, 0);
+    }
+
+    private void dropDependents(String description, List<Dependent> dependents) {
+        List<Dependent> unrequested = dependents.stream()
+                .filter(dependent -> !requestedOids.contains(getOwnerOid(dependent)))
+                .toList();
+        if (!cascade && !unrequested.isEmpty()) {
+            throw new SqlException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop " + description + " because other objects depend on it")
+                    .withDetail(unrequested.stream()
+                            .map(dependent -> describe(dependent) + " depends on " + description)
+                            .collect(Collectors.joining("\n")))
+                    .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+        }
+        for (Dependent dependent : dependents) {
+            int ownerOid = getOwnerOid(dependent);
+            if (visitedOids.contains(ownerOid)) {
+                continue;
+            }
+            if (!requestedOids.contains(ownerOid)) {
+                context.sendNotice("drop cascades to " + describe(dependent));
+            }
+            switch (dependent) {
+                case DependentObject(SchemaObject object) -> dropObject(object);
+                case DependentMember member -> dropMember(ownerOid, member.member());
+                case DependentColumn column -> dropColumn(ownerOid, column.column());
+                case DependentDefault(Table _, Column column) -> {
+                    Table table = context.getTable(ownerOid);
+                    context.editor.put(
+                            table.withColumn(table.getColumn(column.id()).withDefault(null, Column.Identity.NONE)));
+                }
+            }
+        }
+    }
+
+    /** Returns the oid of the catalog object that {@code dependent} is, or is a part of. */
+    private static int getOwnerOid(Dependent dependent) {
+        return switch (dependent) {
+            case DependentObject(SchemaObject object) -> object.oid();
+            case DependentMember part -> part.table().oid();
+            case DependentColumn part -> part.table().oid();
+            case DependentDefault part -> part.table().oid();
+        };
+    }
+
+    private static String describe(SchemaObject object) {
+        return AccessControl.describeKind(object) + " " + object.name();
+    }
+
+    private static String describe(Dependent dependent) {
+        return switch (dependent) {
+            case DependentObject(SchemaObject object) -> describe(object);
+            case DependentMember(Table table, TableMember member) ->
+                member instanceof Index index && !index.isConstraint()
+                        ? "index " + index.name()
+                        : "constraint " + member.name() + " on " + describe(table);
+            case DependentColumn(Table table, Column column) -> "column " + column.name() + " of " + describe(table);
+            case DependentDefault(Table table, Column column) ->
+                "default value for column " + column.name() + " of " + describe(table);
+        };
+    }
+}

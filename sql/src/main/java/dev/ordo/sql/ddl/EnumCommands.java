@@ -1,0 +1,170 @@
+package dev.ordo.sql.ddl;
+
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.ObjectName;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.ObjectHeader;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.EnumLabel;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** CREATE TYPE AS ENUM and ALTER TYPE. Rows store a label's sort key, so no change rewrites them. */
+final class EnumCommands {
+    /** The distance between the sort keys of appended labels: room for 20 insertions at one position. */
+    private static final long SORT_KEY_GAP = 1 << 20;
+
+    private final DdlContext context;
+
+    EnumCommands(DdlContext context) {
+        this.context = context;
+    }
+
+    void createEnum(DdlStatement.CreateEnum statement) {
+        Schema schema = context.getCreationSchema(statement.name());
+        checkTypeName(schema, statement.name().name());
+        List<EnumLabel> labels = new ArrayList<>();
+        for (String label : statement.labels()) {
+            checkNewLabel(labels, label, false);
+            labels.add(new EnumLabel(label, labels.size() * SORT_KEY_GAP));
+        }
+        ObjectHeader header = context.createHeader(schema, statement.name().name());
+        context.editor.put(new EnumDefinition(header, context.editor.allocateOid(), List.copyOf(labels)));
+    }
+
+    void checkTypeName(Schema schema, String name) {
+        if (context.getCatalog().findEnum(new QualifiedName(schema.name(), name), List.of()) != null) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+        }
+    }
+
+    private boolean checkNewLabel(List<EnumLabel> labels, String label, boolean ifNotExists) {
+        if (!Identifiers.truncate(label, Identifiers.MAX_LENGTH_BYTES).equals(label)) {
+            throw new SqlException(SqlState.INVALID_NAME, "invalid enum label \"" + label + "\"")
+                    .withDetail("Labels must be " + Identifiers.MAX_LENGTH_BYTES + " bytes or less.");
+        }
+        boolean isInUse = labels.stream().anyMatch(other -> other.name().equals(label));
+        if (isInUse) {
+            context.skipOrThrow(ifNotExists, SqlState.DUPLICATE_OBJECT, "enum label \"" + label + "\" already exists");
+        }
+        return !isInUse;
+    }
+
+    private EnumDefinition getOwnedEnum(QualifiedName name) {
+        return (EnumDefinition) Objects.requireNonNull(
+                new ObjectResolver(context).findOwnedObject(new ObjectName(ObjectName.Kind.TYPE, name), false));
+    }
+
+    private static int getLabelIndex(List<EnumLabel> labels, String label) {
+        int index = Iterables.indexOf(labels, other -> other.name().equals(label));
+        if (index < 0) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "\"" + label + "\" is not an existing enum label");
+        }
+        return index;
+    }
+
+    void addLabel(DdlStatement.AddEnumLabel statement) {
+        EnumDefinition definition = getOwnedEnum(statement.name());
+        List<EnumLabel> labels = new ArrayList<>(definition.labels());
+        if (checkNewLabel(labels, statement.label(), statement.ifNotExists())) {
+            int index = statement.neighbor() == null
+                    ? labels.size()
+                    : getLabelIndex(labels, statement.neighbor()) + (statement.isBefore() ? 0 : 1);
+            labels.add(index, new EnumLabel(statement.label(), chooseSortKey(labels, index)));
+            context.editor.put(new EnumDefinition(definition.header(), definition.arrayOid(), List.copyOf(labels)));
+        }
+    }
+
+    private static long chooseSortKey(List<EnumLabel> labels, int index) {
+        if (index == labels.size()) {
+            return labels.isEmpty() ? 0 : labels.getLast().sortKey() + SORT_KEY_GAP;
+        }
+        long upper = labels.get(index).sortKey();
+        long lower =
+                index == 0 ? upper - 2 * SORT_KEY_GAP : labels.get(index - 1).sortKey();
+        if (upper - lower < 2) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "too many enum labels were inserted before \""
+                            + labels.get(index).name() + "\"");
+        }
+        return lower + (upper - lower) / 2;
+    }
+
+    void renameLabel(DdlStatement.RenameEnumLabel statement) {
+        EnumDefinition definition = getOwnedEnum(statement.name());
+        List<EnumLabel> labels = new ArrayList<>(definition.labels());
+        int index = getLabelIndex(labels, statement.label());
+        checkNewLabel(labels, statement.newLabel(), false);
+        Set<Integer> userOids = new HashSet<>();
+        for (Table table : context.getCatalog().getObjects(Table.class)) {
+            if (table.columns().stream().anyMatch(column -> DependencyFinder.usesType(column.type(), definition))) {
+                userOids.add(table.oid());
+                renameInTable(table, definition, statement);
+            }
+        }
+        userOids.add(definition.oid());
+        for (View view : context.getCatalog().getObjects(View.class)) {
+            if (view.dependencies().stream().anyMatch(dependency -> userOids.contains(dependency.oid()))) {
+                userOids.add(view.oid());
+                checkUnmentioned(Parser.parseQuery(view.queryText()), view.name(), statement.label());
+            }
+        }
+        labels.set(index, new EnumLabel(statement.newLabel(), labels.get(index).sortKey()));
+        context.editor.put(new EnumDefinition(definition.header(), definition.arrayOid(), List.copyOf(labels)));
+    }
+
+    /** Renames the label where it is the whole default or missing value of a column, and refuses other uses. */
+    private void renameInTable(Table table, EnumDefinition definition, DdlStatement.RenameEnumLabel statement) {
+        Table renamed = table;
+        for (Column column : table.columns()) {
+            Column newColumn = column;
+            if (column.type().oid() == definition.oid()) {
+                if (statement.label().equals(column.missingValue())) {
+                    newColumn = newColumn.withMissingValue(statement.newLabel());
+                }
+                if (column.defaultValue() != null && isLabel(column.defaultValue(), statement.label())) {
+                    newColumn = newColumn.withDefault(
+                            Parser.parseExpression(Identifiers.quoteLiteral(statement.newLabel())), column.identity());
+                }
+            } else if (column.type().oid() == definition.arrayOid() && column.missingValue() != null) {
+                checkUnmentioned(new Expression.StringLiteral(column.missingValue()), table.name(), statement.label());
+            }
+            renamed = renamed.withColumn(newColumn);
+        }
+        checkUnmentioned(renamed, table.name(), statement.label());
+        context.editor.put(renamed);
+    }
+
+    private static boolean isLabel(SourceExpression source, String label) {
+        Expression expression =
+                source.expression() instanceof Expression.Cast cast ? cast.operand() : source.expression();
+        return expression.equals(new Expression.StringLiteral(label));
+    }
+
+    private static void checkUnmentioned(Object tree, String relationName, String label) {
+        for (Expression.StringLiteral literal : SyntaxTrees.findAll(tree, Expression.StringLiteral.class)) {
+            if (literal.value().equals(label)
+                    || (literal.value().startsWith("{") && literal.value().contains(label))) {
+                throw SqlException.unsupported(
+                        "renaming the enum label \"%s\" while an expression of \"%s\" contains it"
+                                .formatted(label, relationName));
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package dev.ordo.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.ObjectName;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogObject;
+import dev.ordo.sql.catalog.Comment;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** RENAME TO, OWNER TO, SET SCHEMA and COMMENT, for every kind of object. */
+final class ObjectCommands {
+    private final DdlContext context;
+    private final ObjectResolver resolver;
+
+    ObjectCommands(DdlContext context) {
+        this.context = context;
+        this.resolver = new ObjectResolver(context);
+    }
+
+    void rename(DdlStatement.Rename statement) {
+        String newName = statement.newName();
+        Catalog oldCatalog = context.getCatalog();
+        switch (resolver.findOwnedObject(statement.object(), statement.ifExists())) {
+            case TableIndex(var table, var index) ->
+                new ConstraintCommands(context).renameMember(table, index, newName);
+            case Role role -> new RoleCommands(context).renameRole(role, newName);
+            case Schema schema -> {
+                new SchemaCommands(context).checkSchemaName(newName, false);
+                context.editor.put(new Schema(schema.oid(), newName, schema.ownerOid(), schema.grants()));
+                updateStoredNames(oldCatalog);
+            }
+            case SchemaObject object -> {
+                move(object, oldCatalog.getSchema(object.schemaOid()), newName);
+                updateStoredNames(oldCatalog);
+                if (object instanceof Relation relation) {
+                    new ViewCommands(context).checkDependentViews(relation);
+                }
+            }
+            case null, default -> {}
+        }
+    }
+
+    void changeSchema(DdlStatement.ChangeSchema statement) {
+        Object found = resolver.findOwnedObject(statement.object(), statement.ifExists());
+        if (found == null) {
+            return;
+        }
+        if (!(found instanceof SchemaObject object)
+                || (found instanceof Sequence sequence && sequence.ownerTableOid() != 0)) {
+            throw SqlException.unsupported(
+                    "changing the schema of \"" + statement.object().name() + "\" by itself");
+        }
+        Catalog oldCatalog = context.getCatalog();
+        Schema schema = context.getCreationSchema(new QualifiedName(statement.schema(), object.name()));
+        if (schema.oid() == object.schemaOid()) {
+            return;
+        }
+        if (object instanceof Table table) {
+            table.indexes().forEach(index -> context.checkRelationName(schema.oid(), index.name(), false));
+        }
+        getWithOwnedSequences(object).forEach(member -> move(member, schema, member.name()));
+        updateStoredNames(oldCatalog);
+    }
+
+    private List<SchemaObject> getWithOwnedSequences(SchemaObject object) {
+        List<SchemaObject> objects = new ArrayList<>(List.of(object));
+        context.getCatalog().getObjects(Sequence.class).stream()
+                .filter(sequence -> sequence.ownerTableOid() == object.oid())
+                .forEach(objects::add);
+        return objects;
+    }
+
+    private void move(SchemaObject object, Schema schema, String name) {
+        switch (object) {
+            case Relation _ -> context.checkRelationName(schema.oid(), name, false);
+            case EnumDefinition _ -> new EnumCommands(context).checkTypeName(schema, name);
+            case Routine routine -> {
+                if (new RoutineCommands(context).findOverload(schema, name, routine.getInputTypes()) != null) {
+                    throw RoutineCommands.createDuplicateError(name);
+                }
+                boolean isOverloaded = context.getCatalog()
+                                .getRoutines(context.getCatalog().getQualifiedName(routine), List.of())
+                                .size()
+                        > 1;
+                if (isOverloaded) {
+                    throw SqlException.unsupported("renaming or moving the overloaded function " + routine.name());
+                }
+            }
+        }
+        context.editor.put(
+                object.withHeader(object.header().withSchema(schema.oid()).withName(name)));
+    }
+
+    /** Rewrites all stored SQL, whose names are those of {@code oldCatalog}, with the current names. */
+    private void updateStoredNames(Catalog oldCatalog) {
+        Catalog catalog = context.getCatalog();
+        NameRewriter rewriter = new NameRewriter(
+                oldCatalog,
+                List.of(),
+                object -> catalog.getQualifiedName(catalog.getObject(object.oid(), SchemaObject.class)));
+        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
+            SchemaObject rewritten = switch (object) {
+                case Table table -> table.mapExpressions(rewriter::rewriteExpression);
+                case Routine routine -> routine.mapExpressions(rewriter::rewriteExpression);
+                case View view ->
+                    new View(
+                            view.header(),
+                            view.columns(),
+                            rewriter.rewriteQuery(view.queryText()),
+                            view.searchPath(),
+                            view.dependencies());
+                default -> object;
+            };
+            if (!rewritten.equals(object)) {
+                context.editor.put(rewritten);
+            }
+        }
+    }
+
+    void changeOwner(DdlStatement.ChangeOwner statement) {
+        Object found = resolver.findOwnedObject(statement.object(), statement.ifExists());
+        Role owner = context.getRole(statement.owner());
+        RoleCommands.checkMembership(context, owner);
+        switch (found) {
+            case Schema schema ->
+                context.editor.put(new Schema(schema.oid(), schema.name(), owner.oid(), schema.grants()));
+            case SchemaObject object ->
+                getWithOwnedSequences(object)
+                        .forEach(member -> context.editor.put(
+                                member.withHeader(member.header().withOwner(owner.oid()))));
+            case null -> {}
+            default ->
+                throw SqlException.unsupported(
+                        "changing the owner of \"" + statement.object().name() + "\"");
+        }
+    }
+
+    void setComment(DdlStatement.Comment statement) {
+        ObjectName name = statement.object();
+        if (name.kind() == ObjectName.Kind.EXTENSION) {
+            new SchemaCommands(context).createExtension(name.name().name());
+            return;
+        }
+        Object object = requireNonNull(resolver.findOwnedObject(name, false));
+        int objectOid = object instanceof TableIndex index ? index.index().oid() : ((CatalogObject) object).oid();
+        int columnId = 0;
+        if (name.memberName() != null) {
+            if (name.kind() == ObjectName.Kind.COLUMN) {
+                columnId = context.getRelation(name.name())
+                        .getColumn(name.memberName())
+                        .id();
+            } else {
+                objectOid = ConstraintCommands.getConstraint(context.getTable(name.name()), name.memberName())
+                        .oid();
+            }
+        }
+        Comment existing = context.getCatalog().findComment(objectOid, columnId);
+        if (statement.comment() != null && !statement.comment().isEmpty()) {
+            context.editor.put(new Comment(
+                    existing != null ? existing.oid() : context.editor.allocateOid(),
+                    objectOid,
+                    columnId,
+                    statement.comment()));
+        } else if (existing != null) {
+            context.editor.remove(existing.oid());
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Grant;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and alters roles and their memberships. The catalog receives only the verifier of a password. */
+final class RoleCommands {
+    private final DdlContext context;
+
+    RoleCommands(DdlContext context) {
+        this.context = context;
+    }
+
+    /** Checks that the current role may give objects to {@code role}. */
+    static void checkMembership(DdlContext context, Role role) {
+        if (!context.access.canActAs(role.oid())) {
+            throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "must be member of role \"" + role.name() + "\"");
+        }
+    }
+
+    void createRole(DdlStatement.CreateRole statement) {
+        context.access.checkSuperuser("create roles");
+        checkRoleName(statement.name());
+        List<Integer> memberOf = statement.options().inRoles().stream()
+                .map(name -> context.getRole(name).oid())
+                .distinct()
+                .toList();
+        putWithOptions(
+                new Role(context.editor.allocateOid(), statement.name(), false, false, false, null, memberOf),
+                statement.options());
+    }
+
+    private void checkRoleName(String name) {
+        if (name.equals("public") || name.equals("none") || name.startsWith("pg_")) {
+            throw new SqlException(SqlState.RESERVED_NAME, "role name \"" + name + "\" is reserved");
+        }
+        if (context.getCatalog().findRole(name) != null) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
+        }
+    }
+
+    void alterRole(DdlStatement.AlterRole statement) {
+        Role role = context.getRole(statement.name());
+        DdlStatement.RoleOptions options = statement.options();
+        if (role.oid() != context.access.getRole().oid()
+                || options.isSuperuser() != null
+                || options.canLogin() != null) {
+            context.access.checkSuperuser("alter a role, other than its own password");
+        }
+        if (!options.inRoles().isEmpty()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "IN ROLE is valid only in CREATE ROLE; use GRANT");
+        }
+        putWithOptions(role, options);
+    }
+
+    private void putWithOptions(Role role, DdlStatement.RoleOptions options) {
+        context.editor.put(new Role(
+                role.oid(),
+                role.name(),
+                Objects.requireNonNullElse(options.isSuperuser(), role.isSuperuser()),
+                Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
+                role.canCreateSchemas(),
+                options.password() == null ? role.passwordVerifier() : createVerifier(options.password()),
+                role.memberOf()));
+        checkAdministratorRemains(Role.PUBLIC_OID);
+    }
+
+    /** Checks that an administrator other than {@code excludedOid} can log in. Nothing else could repair that. */
+    private void checkAdministratorRemains(int excludedOid) {
+        if (context.getCatalog().getObjects(Role.class).stream()
+                .noneMatch(role -> role.oid() != excludedOid
+                        && role.isSuperuser()
+                        && role.canLogin()
+                        && role.passwordVerifier() != null)) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "at least one role must keep SUPERUSER, LOGIN and a password");
+        }
+    }
+
+    private @Nullable String createVerifier(String password) {
+        if (password.isEmpty()) {
+            return null;
+        }
+        if (ScramVerifier.parse(password) != null) {
+            return password;
+        }
+        if (password.matches("md5[0-9a-f]{32}")) {
+            throw SqlException.unsupported("an MD5 password hash");
+        }
+        ByteBuffer salt = ByteBuffer.allocate(ScramVerifier.SALT_BYTES);
+        while (salt.hasRemaining()) {
+            salt.putLong(context.execution.nextRandomLong());
+        }
+        return ScramVerifier.create(password, salt.array()).format();
+    }
+
+    void renameRole(Role role, String newName) {
+        if (role.oid() == context.access.getRole().oid()) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "current user cannot be renamed");
+        }
+        checkRoleName(newName);
+        context.editor.put(role.withName(newName));
+    }
+
+    void changeMembership(DdlStatement.ChangeMembership statement) {
+        context.access.checkSuperuser("grant or revoke roles");
+        for (String groupName : statement.roles()) {
+            for (String memberName : statement.members()) {
+                Role group = context.getRole(groupName);
+                Role member = context.getRole(memberName);
+                if (statement.isGrant() && new AccessControl(context.getCatalog(), group).isMemberOf(member.oid())) {
+                    throw new SqlException(
+                            SqlState.INVALID_GRANT_OPERATION,
+                            "role \"%s\" is a member of role \"%s\"".formatted(group.name(), member.name()));
+                }
+                putMembership(member, group, statement.isGrant());
+            }
+        }
+    }
+
+    private void putMembership(Role member, Role group, boolean isMember) {
+        List<Integer> memberOf = new ArrayList<>(member.memberOf());
+        memberOf.removeIf(oid -> oid == group.oid());
+        if (isMember) {
+            memberOf.add(group.oid());
+        }
+        context.editor.put(member.withMemberships(List.copyOf(memberOf)));
+    }
+
+    /** Checks that nothing depends on {@code role}, and removes its members from it. */
+    void prepareDrop(Role role) {
+        if (role.oid() == context.access.getRole().oid()) {
+            throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+        }
+        checkAdministratorRemains(role.oid());
+        Catalog catalog = context.getCatalog();
+        for (Schema schema : catalog.getObjects(Schema.class)) {
+            checkIndependent(role, schema.ownerOid(), schema.grants(), "schema " + schema.name());
+        }
+        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
+            checkIndependent(
+                    role,
+                    object.header().ownerOid(),
+                    object.header().grants(),
+                    AccessControl.describeKind(object) + " " + object.name());
+        }
+        for (Role member : catalog.getObjects(Role.class)) {
+            if (member.memberOf().contains(role.oid())) {
+                putMembership(member, role, false);
+            }
+        }
+    }
+
+    private static void checkIndependent(Role role, int ownerOid, List<Grant> grants, String description) {
+        if (ownerOid == role.oid() || grants.stream().anyMatch(grant -> grant.granteeOid() == role.oid())) {
+            throw new SqlException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "role \"" + role.name() + "\" cannot be dropped because some objects depend on it")
+                    .withDetail((ownerOid == role.oid() ? "owner of " : "privileges for ") + description);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Grant;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE FUNCTION and CREATE PROCEDURE. */
+final class RoutineCommands {
+    private static final int MAX_PARAMETER_COUNT = 100;
+
+    private final DdlContext context;
+
+    RoutineCommands(DdlContext context) {
+        this.context = context;
+    }
+
+    void createRoutine(DdlStatement.CreateFunction statement) {
+        Schema schema = context.getCreationSchema(statement.name());
+        List<Routine.Parameter> parameters = createParameters(statement.parameters());
+        Relation returnRelation = findReturnRelation(statement.returnType());
+        Routine routine = new Routine(
+                context.createHeader(schema, statement.name().name())
+                        .withGrants(List.of(new Grant(Role.PUBLIC_OID, Privilege.EXECUTE))),
+                statement.isProcedure(),
+                parameters,
+                returnRelation != null ? Types.RECORD : getReturnType(statement, parameters),
+                returnRelation != null ? returnRelation.oid() : 0,
+                statement.returnsSet(),
+                Routine.Language.valueOf(statement.language().toUpperCase(Locale.ROOT)),
+                statement.body(),
+                Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
+                statement.isStrict(),
+                statement.isSecurityDefiner(),
+                statement.searchPath());
+        Routine existing = findOverload(schema, routine.name(), routine.getInputTypes());
+        if (existing != null) {
+            if (!statement.orReplace()) {
+                throw createDuplicateError(routine.name());
+            }
+            checkReplacement(existing, routine);
+            routine = routine.withHeader(existing.header());
+        }
+        context.editor.put(routine);
+        context.support.validateRoutine(context.getCatalog(), routine);
+    }
+
+    static SqlException createDuplicateError(String name) {
+        return new SqlException(
+                SqlState.DUPLICATE_FUNCTION, "function \"" + name + "\" already exists with same argument types");
+    }
+
+    @Nullable
+    Routine findOverload(Schema schema, String name, List<SqlType> inputTypes) {
+        return context.getCatalog().getRoutines(new QualifiedName(schema.name(), name), List.of()).stream()
+                .filter(routine -> routine.hasInputTypes(inputTypes))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Routine.Parameter> createParameters(List<DdlStatement.FunctionParameter> definitions) {
+        if (definitions.size() > MAX_PARAMETER_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_ARGUMENTS,
+                    "functions cannot have more than " + MAX_PARAMETER_COUNT + " arguments");
+        }
+        List<Routine.Parameter> parameters = new ArrayList<>();
+        boolean hasSeenDefault = false;
+        for (DdlStatement.FunctionParameter definition : definitions) {
+            SqlType type = context.getType(definition.type()).withoutModifier();
+            if (type.kind() == TypeKind.PSEUDO || type.kind() == TypeKind.RECORD) {
+                throw SqlException.unsupported("a function parameter of type " + type);
+            }
+            boolean isInput = definition.mode().isInput();
+            for (Routine.Parameter other : parameters) {
+                boolean sharesDirection = (isInput && other.mode().isInput())
+                        || (definition.mode().isOutput() && other.mode().isOutput());
+                checkDefinition(
+                        !sharesDirection
+                                || other.name() == null
+                                || !other.name().equals(definition.name()),
+                        "parameter name \"" + other.name() + "\" used more than once");
+            }
+            SourceExpression defaultValue = definition.defaultValue();
+            checkDefinition(isInput || defaultValue == null, "only input parameters can have default values");
+            checkDefinition(
+                    !isInput || defaultValue != null || !hasSeenDefault,
+                    "input parameters after one with a default value must also have defaults");
+            hasSeenDefault |= defaultValue != null;
+            parameters.add(new Routine.Parameter(
+                    definition.name(),
+                    definition.mode(),
+                    type,
+                    defaultValue == null
+                            ? null
+                            : context.prepareForStorage(null, defaultValue, ExpressionKind.DEFAULT, type)));
+        }
+        return List.copyOf(parameters);
+    }
+
+    private @Nullable Relation findReturnRelation(@Nullable TypeName returnType) {
+        Catalog catalog = context.getCatalog();
+        return returnType == null || returnType.isArray() || catalog.findType(returnType, context.searchPath) != null
+                ? null
+                : catalog.findRelation(returnType.name(), context.searchPath);
+    }
+
+    private SqlType getReturnType(DdlStatement.CreateFunction statement, List<Routine.Parameter> parameters) {
+        List<Routine.Parameter> outputs = parameters.stream()
+                .filter(parameter -> parameter.mode().isOutput())
+                .toList();
+        SqlType declared = statement.returnType() == null
+                ? null
+                : context.getType(statement.returnType()).withoutModifier();
+        if (outputs.isEmpty()) {
+            checkDefinition(declared != null || statement.isProcedure(), "function result type must be specified");
+            if (declared != null && declared.kind() == TypeKind.PSEUDO && !declared.isSameAs(Types.VOID)) {
+                throw SqlException.unsupported("a function that returns " + declared);
+            }
+            return declared != null ? declared : Types.VOID;
+        }
+        SqlType implied = outputs.size() == 1 ? outputs.getFirst().type() : Types.RECORD;
+        checkDefinition(
+                declared == null || declared.isSameAs(implied),
+                "function result type must be " + implied + " because of OUT parameters");
+        return implied;
+    }
+
+    private void checkReplacement(Routine existing, Routine routine) {
+        context.access.checkOwner(existing);
+        if (existing.isProcedure() != routine.isProcedure()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "cannot change routine kind");
+        }
+        checkDefinition(
+                existing.returnType().isSameAs(routine.returnType())
+                        && existing.returnsSet() == routine.returnsSet()
+                        && existing.returnRelationOid() == routine.returnRelationOid()
+                        && describeOutputs(existing).equals(describeOutputs(routine)),
+                "cannot change return type of existing function");
+    }
+
+    private static List<String> describeOutputs(Routine routine) {
+        List<Routine.Parameter> outputs = routine.getOutputParameters();
+        return outputs.size() < 2
+                ? List.of()
+                : outputs.stream()
+                        .map(output -> output.name() + " " + output.type().oid())
+                        .toList();
+    }
+
+    private static void checkDefinition(boolean isValid, String message) {
+        if (!isValid) {
+            throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, message);
+        }
+    }
+}

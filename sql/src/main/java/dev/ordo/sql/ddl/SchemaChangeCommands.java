@@ -1,0 +1,266 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.SchemaChange;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of an online schema change, which {@link SchemaChangeDriver} issues.
+ *
+ * <p>START stores the new index or constraint, so that writers maintain it. Every transaction reads
+ * the catalog version, so no writer with an older catalog commits afterwards. Each STEP then covers
+ * some older rows, and FINISH publishes the result. CANCEL removes every trace.
+ */
+final class SchemaChangeCommands {
+    /** A table of up to this many rows is indexed or checked in a single transaction. */
+    private static final int MAX_TRANSACTIONAL_ROW_COUNT = 1000;
+
+    private final DdlContext context;
+
+    SchemaChangeCommands(DdlContext context) {
+        this.context = context;
+    }
+
+    /** Returns the table of {@code statement} if it can be changed online, otherwise null. */
+    static @Nullable QualifiedName findOnlineTarget(DdlStatement statement) {
+        if (statement instanceof DdlStatement.CreateIndex create) {
+            return create.table();
+        }
+        if (statement instanceof DdlStatement.AlterTable alter
+                && !alter.actions().isEmpty()) {
+            List<AlterTableAction> actions = alter.actions();
+            boolean isEligible = actions.stream().allMatch(SchemaChangeCommands::isOnlineAddition)
+                    || actions.stream().allMatch(AlterTableAction.ValidateConstraint.class::isInstance);
+            return isEligible ? alter.name() : null;
+        }
+        return null;
+    }
+
+    private static boolean isOnlineAddition(AlterTableAction action) {
+        return (action instanceof AlterTableAction.AddConstraint add
+                        && ConstraintCommands.needsCompletion(add.constraint()))
+                || (action instanceof AlterTableAction.SetNotNull set && set.notNull());
+    }
+
+    /** Returns the tag of the statement if it has completed, otherwise that of the pending change. */
+    String start(DdlStatement.StartSchemaChange start) {
+        DdlStatement statement = start.statement();
+        QualifiedName name = findOnlineTarget(statement);
+        if (name == null || context.getCatalog().findRelation(name, context.searchPath) == null) {
+            return DdlExecutor.execute(statement, context);
+        }
+        Table table = context.getTableForChange(name);
+        int maxRowCount =
+                addsPrimaryKey(statement) ? ConstraintCommands.MAX_CLUSTERING_ROW_COUNT : MAX_TRANSACTIONAL_ROW_COUNT;
+        if (!start.isForcedOnline() && !context.support.hasMoreRowsThan(table, maxRowCount)) {
+            return DdlExecutor.execute(statement, context);
+        }
+        SchemaChange change = statement instanceof DdlStatement.CreateIndex create
+                ? startIndex(table, create)
+                : startActions(table, ((DdlStatement.AlterTable) statement).actions());
+        if (change.memberOids().isEmpty()) {
+            return DdlExecutor.getCommandTag(statement);
+        }
+        context.editor.put(change);
+        SchemaChangeProgress.createInitial(context.execution.getTransactionTimestamp())
+                .write(context.transaction, change);
+        return SchemaChangeDriver.formatPendingTag(change.oid());
+    }
+
+    private static boolean addsPrimaryKey(DdlStatement statement) {
+        return statement instanceof DdlStatement.AlterTable alter
+                && alter.actions().stream()
+                        .anyMatch(action -> action instanceof AlterTableAction.AddConstraint(TableConstraint.Key key)
+                                && key.isPrimary());
+    }
+
+    private SchemaChange startIndex(Table table, DdlStatement.CreateIndex statement) {
+        Index index = new IndexCommands(context).defineIndex(table, statement);
+        List<Integer> memberOids = index == null ? List.of() : List.of(putMember(table.oid(), index));
+        return new SchemaChange(context.editor.allocateOid(), table.oid(), memberOids, List.of(), true);
+    }
+
+    private SchemaChange startActions(Table table, List<AlterTableAction> actions) {
+        List<Integer> memberOids = new ArrayList<>();
+        List<Column> notNullColumns = new ArrayList<>();
+        for (AlterTableAction action : actions) {
+            if (action instanceof AlterTableAction.AddConstraint add) {
+                TableMember member = new ConstraintCommands(context)
+                        .defineConstraint(context.getTable(table.oid()), add.constraint());
+                memberOids.add(putMember(table.oid(), member));
+                if (member instanceof Index index && index.kind() == Index.Kind.PRIMARY_KEY) {
+                    index.getColumnIds().forEach(columnId -> notNullColumns.add(table.getColumn(columnId)));
+                }
+            } else if (action instanceof AlterTableAction.SetNotNull set) {
+                notNullColumns.add(table.getColumn(set.column()));
+            } else if (action instanceof AlterTableAction.ValidateConstraint validate) {
+                TableMember member = ConstraintCommands.getConstraint(table, validate.name());
+                if (!ConstraintCommands.isComplete(member)) {
+                    memberOids.add(member.oid());
+                }
+            }
+        }
+        notNullColumns.removeIf(Column::notNull);
+        if (!notNullColumns.isEmpty()) {
+            memberOids.add(putMember(table.oid(), createNotNullCheck(context.getTable(table.oid()), notNullColumns)));
+        }
+        return new SchemaChange(
+                context.editor.allocateOid(),
+                table.oid(),
+                List.copyOf(memberOids),
+                notNullColumns.stream().map(Column::id).toList(),
+                isOnlineAddition(actions.getFirst()));
+    }
+
+    private CheckConstraint createNotNullCheck(Table table, List<Column> columns) {
+        String condition = columns.stream()
+                .map(column -> Identifiers.quote(column.name()) + " IS NOT NULL")
+                .collect(Collectors.joining(" AND "));
+        String name = NameGenerator.generateName(
+                context.getCatalog(), table, columns.stream().map(Column::name).toList(), "not_null");
+        return new CheckConstraint(context.editor.allocateOid(), name, Parser.parseExpression(condition), false);
+    }
+
+    private int putMember(int tableOid, TableMember member) {
+        context.editor.put(context.getTable(tableOid).withMember(member));
+        return member.oid();
+    }
+
+    private SchemaChange getOwnedChange(int oid) {
+        if (!(context.getCatalog().findObject(oid) instanceof SchemaChange change)) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "schema change " + oid + " was canceled");
+        }
+        context.access.checkOwner(context.getTable(change.tableOid()));
+        return change;
+    }
+
+    /** Returns the members of {@code change}, without its temporary NOT NULL check, which is the last. */
+    private List<TableMember> getMembers(SchemaChange change) {
+        Table table = context.getTable(change.tableOid());
+        return change.memberOids().stream()
+                .limit(change.memberOids().size() - (change.notNullColumnIds().isEmpty() ? 0 : 1))
+                .map(oid -> Objects.requireNonNull(table.findMember(oid)))
+                .toList();
+    }
+
+    /** Processes the next rows, and returns a tag that tells whether any are left. The catalog does not change. */
+    String advance(DdlStatement.AdvanceSchemaChange step) {
+        SchemaChange change = getOwnedChange(step.oid());
+        Table table = context.getTable(change.tableOid());
+        SchemaChangeProgress progress = SchemaChangeProgress.read(context.transaction, change);
+        if (!progress.isComplete()) {
+            byte[] nextKey = null;
+            RowValidator validator = new RowValidator(context, table);
+            change.notNullColumnIds().forEach(columnId -> validator.requireNotNull(table.getColumn(columnId)));
+            for (TableMember member : getMembers(change)) {
+                switch (member) {
+                    case Index index ->
+                        nextKey = context.support.backfillIndex(
+                                context.getCatalog(), table, index, progress.nextKey(), step.rowCount());
+                    case CheckConstraint check -> validator.requireCheck(check);
+                    case ForeignKey key -> context.support.validateForeignKey(context.getCatalog(), table, key);
+                }
+            }
+            if (nextKey == null) {
+                validator.checkAllRows();
+            }
+            progress = new SchemaChangeProgress(
+                    context.execution.getTransactionTimestamp(), nextKey == null, nextKey, null);
+            progress.write(context.transaction, change);
+        }
+        return progress.isComplete()
+                ? SchemaChangeDriver.COMPLETE_TAG
+                : SchemaChangeDriver.formatPendingTag(change.oid());
+    }
+
+    void finish(int oid) {
+        SchemaChange change = getOwnedChange(oid);
+        if (!SchemaChangeProgress.read(context.transaction, change).isComplete()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "schema change " + oid + " has rows left to process");
+        }
+        Table table = context.getTable(change.tableOid());
+        for (TableMember member : getMembers(change)) {
+            table = table.withMember(ConstraintCommands.markComplete(member));
+        }
+        for (int columnId : change.notNullColumnIds()) {
+            table = table.withColumn(table.getColumn(columnId).withNotNull(true))
+                    .withoutMember(change.memberOids().getLast());
+        }
+        context.editor.put(table);
+        removeChange(change);
+    }
+
+    /** Cancels the change with {@code oid} if it still exists, or all expired ones if {@code oid} is 0. */
+    void cancel(int oid) {
+        for (SchemaChange change : context.getCatalog().getObjects(SchemaChange.class)) {
+            if (oid == 0 && isExpired(change)) {
+                undo(change);
+            } else if (oid == change.oid()) {
+                undo(getOwnedChange(oid));
+            }
+        }
+    }
+
+    /** Cancels the unfinished change on a table from which something is being dropped. */
+    void cancelChangesOn(int tableOid) {
+        getChangesOn(tableOid).forEach(this::undo);
+    }
+
+    /** Returns the current {@code table} after cancelling an expired change on it, and throws 55006 for a live one. */
+    Table requireNoChange(Table table) {
+        for (SchemaChange change : getChangesOn(table.oid())) {
+            if (!isExpired(change)) {
+                throw new SqlException(
+                                SqlState.OBJECT_IN_USE,
+                                "schema change %d is in progress on table \"%s\"".formatted(change.oid(), table.name()))
+                        .withHint("Wait for it, or run SCHEMA CHANGE CANCEL " + change.oid() + ".");
+            }
+            undo(change);
+        }
+        return context.getTable(table.oid());
+    }
+
+    private List<SchemaChange> getChangesOn(int tableOid) {
+        return context.getCatalog().getObjects(SchemaChange.class).stream()
+                .filter(change -> change.tableOid() == tableOid)
+                .toList();
+    }
+
+    private boolean isExpired(SchemaChange change) {
+        return SchemaChangeProgress.read(context.transaction, change)
+                .isExpired(context.execution.getTransactionTimestamp());
+    }
+
+    private void undo(SchemaChange change) {
+        if (change.addsMembers()) {
+            change.memberOids()
+                    .forEach(oid ->
+                            new DropCommands(context, false).removeMember(context.getTable(change.tableOid()), oid));
+        }
+        removeChange(change);
+    }
+
+    private void removeChange(SchemaChange change) {
+        context.transaction.delete(CatalogKeys.encodeProgressKey(change.oid()));
+        context.editor.remove(change.oid());
+    }
+}

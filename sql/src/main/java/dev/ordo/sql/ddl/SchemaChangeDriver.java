@@ -1,0 +1,112 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one CREATE INDEX or ALTER TABLE outside a transaction block into a series of small
+ * transactions. It does no I/O: the session runs each {@link #getNextStatement} as a transaction of
+ * its own and reports the outcome, until there is none left.
+ */
+public final class SchemaChangeDriver {
+    /** The statement that removes the changes whose session has died. Any role may run it. */
+    public static final String CANCEL_EXPIRED_STATEMENT = "SCHEMA CHANGE CANCEL EXPIRED";
+
+    static final String COMPLETE_TAG = "SCHEMA CHANGE COMPLETE";
+
+    private static final String PENDING_TAG_PREFIX = "SCHEMA CHANGE PENDING ";
+    private static final String START_PREFIX = "SCHEMA CHANGE START ";
+    private static final int INITIAL_ROW_COUNT = 1000;
+    private static final int MAX_ROW_COUNT = 10_000;
+    private static final int MAX_CONSECUTIVE_FAILURES = 100;
+
+    private enum Phase {
+        START,
+        START_ONLINE,
+        STEP,
+        FINISH,
+        CANCEL,
+        DONE
+    }
+
+    private final String statementText;
+    private final String commandTag;
+    private Phase phase = Phase.START;
+    private int changeOid;
+    private int rowCount = INITIAL_ROW_COUNT;
+    private int consecutiveFailureCount;
+    private @Nullable SqlException error;
+
+    private SchemaChangeDriver(String statementText, String commandTag) {
+        this.statementText = statementText;
+        this.commandTag = commandTag;
+    }
+
+    /** Returns a driver for {@code parsed}, or null if that always runs as a single transaction. */
+    public static @Nullable SchemaChangeDriver create(ParsedStatement parsed) {
+        return parsed.statement() instanceof DdlStatement statement
+                        && SchemaChangeCommands.findOnlineTarget(statement) != null
+                ? new SchemaChangeDriver(parsed.text(), DdlExecutor.getCommandTag(statement))
+                : null;
+    }
+
+    static String formatPendingTag(int changeOid) {
+        return PENDING_TAG_PREFIX + changeOid;
+    }
+
+    /** Returns the statement to run and commit next, or null when the change has succeeded or failed. */
+    public @Nullable String getNextStatement() {
+        return switch (phase) {
+            case START -> START_PREFIX + statementText;
+            case START_ONLINE -> START_PREFIX + "ONLINE " + statementText;
+            case STEP -> "SCHEMA CHANGE STEP " + changeOid + " ROWS " + rowCount;
+            case FINISH -> "SCHEMA CHANGE FINISH " + changeOid;
+            case CANCEL -> "SCHEMA CHANGE CANCEL " + changeOid;
+            case DONE -> null;
+        };
+    }
+
+    /** Reports that the statement has committed with {@code tag}. */
+    public void handleCommit(String tag) {
+        consecutiveFailureCount = 0;
+        if (tag.startsWith(PENDING_TAG_PREFIX)) {
+            changeOid = Integer.parseInt(tag.substring(PENDING_TAG_PREFIX.length()));
+            rowCount = phase == Phase.STEP ? Math.min(MAX_ROW_COUNT, rowCount + rowCount / 2 + 1) : rowCount;
+            phase = Phase.STEP;
+        } else {
+            phase = tag.equals(COMPLETE_TAG) ? Phase.FINISH : Phase.DONE;
+        }
+    }
+
+    /** Reports that the statement or its commit has failed. */
+    public void handleError(SqlException failure) {
+        if (isRetryable(failure) && ++consecutiveFailureCount < MAX_CONSECUTIVE_FAILURES) {
+            phase = phase == Phase.START ? Phase.START_ONLINE : phase;
+            rowCount = Math.max(1, rowCount / 4);
+        } else if (phase == Phase.CANCEL) {
+            phase = Phase.DONE; // The change expires.
+        } else {
+            error = failure.withPosition(0);
+            consecutiveFailureCount = 0;
+            phase = changeOid == 0 ? Phase.DONE : Phase.CANCEL;
+        }
+    }
+
+    private boolean isRetryable(SqlException failure) {
+        return failure.state() == SqlState.SERIALIZATION_FAILURE
+                || failure.state() == SqlState.INSUFFICIENT_RESOURCES
+                || (failure.state() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                        && (phase == Phase.START || (phase == Phase.STEP && rowCount > 1)));
+    }
+
+    /** Returns the tag for the client's statement, or throws its error. Call it when no statement is left. */
+    public String getResult() {
+        if (error != null) {
+            throw error;
+        }
+        return commandTag;
+    }
+}

@@ -1,0 +1,193 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.ast.ColumnDefinition;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE TABLE, ALTER TABLE and TRUNCATE. */
+final class TableCommands {
+    private final DdlContext context;
+    private final ColumnCommands columns;
+    private final ConstraintCommands constraints;
+
+    TableCommands(DdlContext context) {
+        this.context = context;
+        this.columns = new ColumnCommands(context);
+        this.constraints = new ConstraintCommands(context);
+    }
+
+    void createTable(DdlStatement.CreateTable statement) {
+        Schema schema = context.getCreationSchema(statement.name());
+        if (!context.checkRelationName(schema.oid(), statement.name().name(), statement.ifNotExists())) {
+            return;
+        }
+        List<Column> plainColumns = new ArrayList<>();
+        for (ColumnDefinition definition : statement.columns()) {
+            plainColumns.add(columns.createPlainColumn(plainColumns.size() + 1, definition));
+        }
+        int tableOid =
+                putEmptyTable(schema, statement.name().name(), plainColumns).oid();
+        statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
+        ColumnCommands.checkGenerations(context.getTable(tableOid));
+        // A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
+        Set<List<String>> keyColumnLists = new HashSet<>();
+        for (TableConstraint constraint : statement.constraints().stream()
+                .sorted(Comparator.comparingInt(TableCommands::getCreationRank))
+                .toList()) {
+            boolean isRedundant = constraint instanceof TableConstraint.Key key
+                    && !keyColumnLists.add(key.columns())
+                    && !key.isPrimary()
+                    && key.name() == null;
+            if (!isRedundant) {
+                constraints.addConstraint(context.getTable(tableOid), constraint);
+            }
+        }
+    }
+
+    private static int getCreationRank(TableConstraint constraint) {
+        return switch (constraint) {
+            case TableConstraint.Key key -> key.isPrimary() ? 0 : 1;
+            case TableConstraint.Check _, TableConstraint.ForeignKey _ -> 2;
+        };
+    }
+
+    private Table putEmptyTable(Schema schema, String name, List<Column> tableColumns) {
+        ColumnCommands.checkColumns(tableColumns);
+        Table table = new Table(
+                context.createHeader(schema, name),
+                context.editor.allocateStorageId(),
+                tableColumns.size(),
+                List.copyOf(tableColumns),
+                List.of(),
+                List.of(),
+                List.of());
+        context.editor.put(table);
+        return table;
+    }
+
+    /** Returns the command tag. */
+    String createTableAs(DdlStatement.CreateTableAs statement) {
+        Schema schema = context.getCreationSchema(statement.name());
+        if (!context.checkRelationName(schema.oid(), statement.name().name(), statement.ifNotExists())) {
+            return DdlExecutor.getCommandTag(statement);
+        }
+        Catalog queryCatalog = context.getCatalog();
+        Table table = putEmptyTable(
+                schema,
+                statement.name().name(),
+                ViewCommands.createColumns(
+                        context.support.describeQuery(queryCatalog, statement.query()), statement.columnNames()));
+        if (!statement.withData()) {
+            return DdlExecutor.getCommandTag(statement);
+        }
+        Consumer<@Nullable Object[]> writer = context.support.openRowWriter(context.getCatalog(), table);
+        long[] rowCount = {0};
+        context.support.runQuery(queryCatalog, statement.query(), row -> {
+            writer.accept(row);
+            rowCount[0]++;
+        });
+        return "SELECT " + rowCount[0];
+    }
+
+    void alterTable(DdlStatement.AlterTable statement) {
+        if (statement.ifExists() && context.getCatalog().findRelation(statement.name(), context.searchPath) == null) {
+            context.sendNotice("relation \"" + statement.name() + "\" does not exist, skipping");
+            return;
+        }
+        int tableOid = context.getTableForChange(statement.name()).oid();
+        // As in PostgreSQL, drops come first, and new constraints can use new columns.
+        for (AlterTableAction action : statement.actions().stream()
+                .sorted(Comparator.comparingInt(TableCommands::getActionRank))
+                .toList()) {
+            applyAction(context.getTable(tableOid), action);
+        }
+    }
+
+    private static int getActionRank(AlterTableAction action) {
+        return switch (action) {
+            case AlterTableAction.DropColumn _, AlterTableAction.DropConstraint _ -> 0;
+            case AlterTableAction.AddConstraint _, AlterTableAction.ValidateConstraint _ -> 2;
+            default -> 1;
+        };
+    }
+
+    private void applyAction(Table table, AlterTableAction action) {
+        switch (action) {
+            case AlterTableAction.AddColumn add -> columns.addColumn(table, add);
+            case AlterTableAction.DropColumn drop -> new DropCommands(context, drop.cascade()).dropColumn(table, drop);
+            case AlterTableAction.RenameColumn rename -> columns.renameColumn(table, rename);
+            case AlterTableAction.SetDefault set -> columns.setDefault(table, set);
+            case AlterTableAction.SetNotNull set ->
+                columns.setNotNull(table, table.getColumn(set.column()), set.notNull());
+            case AlterTableAction.SetType set -> new ColumnTypeChange(context, table, set).apply();
+            case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
+            case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
+            case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);
+            case AlterTableAction.AddConstraint add -> constraints.addConstraint(table, add.constraint());
+            case AlterTableAction.DropConstraint drop ->
+                new DropCommands(context, drop.cascade()).dropConstraint(table, drop);
+            case AlterTableAction.RenameConstraint rename ->
+                constraints.renameMember(
+                        table, ConstraintCommands.getConstraint(table, rename.name()), rename.newName());
+            case AlterTableAction.ValidateConstraint validate ->
+                constraints.completeMember(table, ConstraintCommands.getConstraint(table, validate.name()));
+        }
+    }
+
+    void truncate(DdlStatement.Truncate statement) {
+        List<Integer> tableOids = new ArrayList<>(statement.tables().stream()
+                .map(name -> context.getTable(name).oid())
+                .distinct()
+                .toList());
+        for (int position = 0; position < tableOids.size(); position++) {
+            for (ForeignKey key : context.getCatalog().getReferencingKeys(tableOids.get(position))) {
+                if (!tableOids.contains(key.tableOid())) {
+                    String referencingName = context.getTable(key.tableOid()).name();
+                    if (!statement.cascade()) {
+                        throw new SqlException(
+                                        SqlState.FEATURE_NOT_SUPPORTED,
+                                        "cannot truncate a table referenced in a foreign key constraint")
+                                .withDetail("Table \"%s\" references \"%s\"."
+                                        .formatted(
+                                                referencingName,
+                                                context.getTable(key.referencedTableOid())
+                                                        .name()))
+                                .withHint("Truncate table \"%s\" at the same time, or use TRUNCATE ... CASCADE."
+                                        .formatted(referencingName));
+                    }
+                    context.sendNotice("truncate cascades to table \"" + referencingName + "\"");
+                    tableOids.add(key.tableOid());
+                }
+            }
+        }
+        for (int tableOid : tableOids) {
+            context.access.checkPrivilege(context.getTable(tableOid), Privilege.TRUNCATE);
+            new TableStorage(context)
+                    .truncate(new SchemaChangeCommands(context).requireNoChange(context.getTable(tableOid)));
+        }
+        if (statement.restartIdentity()) {
+            for (Sequence sequence : context.getCatalog().getObjects(Sequence.class)) {
+                if (tableOids.contains(sequence.ownerTableOid())) {
+                    new SequenceCommands(context).restart(sequence);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces or deletes all stored rows and index entries of a table. */
+final class TableStorage {
+    private final DdlContext context;
+
+    TableStorage(DdlContext context) {
+        this.context = context;
+    }
+
+    void truncate(Table table) {
+        context.editor.put(allocateStorage(table));
+        deleteStorage(table);
+    }
+
+    /**
+     * Stores {@code newDefinition}, and copies the rows of {@code table} through {@code rowMapper}
+     * into new storage for it. The copy enforces every constraint but foreign keys.
+     */
+    void rewrite(Table table, Table newDefinition, UnaryOperator<@Nullable Object[]> rowMapper) {
+        Catalog oldCatalog = context.getCatalog();
+        Table newTable = allocateStorage(newDefinition);
+        context.editor.put(newTable);
+        // Older rows are exempt from a check that is NOT VALID.
+        Table enforced = newTable.withChecks(
+                newTable.checks().stream().filter(check -> check.isValidated()).toList());
+        Consumer<@Nullable Object[]> writer = context.support.openRowWriter(context.getCatalog(), enforced);
+        context.support.scanRows(oldCatalog, table, row -> writer.accept(rowMapper.apply(row)));
+        deleteStorage(table);
+    }
+
+    private Table allocateStorage(Table table) {
+        int storageId = context.editor.allocateStorageId();
+        List<Index> indexes = table.indexes().stream()
+                .map(index ->
+                        index.withStorage(table.isClustered(index) ? storageId : context.editor.allocateStorageId()))
+                .toList();
+        return table.withStorage(storageId, indexes)
+                .withColumns(table.columns().stream()
+                        .map(column -> column.withMissingValue(null))
+                        .toList());
+    }
+
+    void deleteStorage(Table table) {
+        context.support.deleteStorage(table.storageId());
+        for (Index index : table.indexes()) {
+            if (!table.isClustered(index)) {
+                context.support.deleteStorage(index.storageId());
+            }
+        }
+    }
+}

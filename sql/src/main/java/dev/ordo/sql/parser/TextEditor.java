@@ -1,0 +1,65 @@
+package dev.ordo.sql.parser;
+
+import dev.ordo.sql.ast.SourcePosition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Replaces tokens of an SQL text, and keeps the rest as it was written. */
+public final class TextEditor {
+    private record Replacement(int end, String text) {}
+
+    private final String source;
+    private final List<Token> tokens;
+    private final Map<Integer, Integer> tokenIndexesByOffset = new HashMap<>();
+    private final Map<Integer, Replacement> replacementsByOffset = new TreeMap<>();
+
+    public TextEditor(String source) {
+        this.source = source;
+        this.tokens = Lexer.tokenize(source);
+        for (int index = 0; index < tokens.size(); index++) {
+            tokenIndexesByOffset.put(tokens.get(index).start(), index);
+        }
+    }
+
+    /** Returns the tokens of the original text, END included. */
+    public List<Token> getTokens() {
+        return tokens;
+    }
+
+    public void replaceToken(Token token, String text) {
+        replacementsByOffset.put(token.start(), new Replacement(token.end(), text));
+    }
+
+    /** Replaces the dotted name, such as {@code a.b} or {@code a.*}, that starts at {@code position}. */
+    public void replaceName(SourcePosition position, String text) {
+        int index = tokenIndexesByOffset.getOrDefault(position.offset(), -1);
+        if (index < 0) {
+            throw new IllegalArgumentException("no token starts at offset=" + position.offset());
+        }
+        while (tokens.get(index + 1).is(".")) {
+            index += 2;
+        }
+        replacementsByOffset.put(
+                position.offset(), new Replacement(tokens.get(index).end(), text));
+    }
+
+    /** Returns the text with all replacements. */
+    public String getText() {
+        StringBuilder text = new StringBuilder();
+        int offset = 0;
+        for (Map.Entry<Integer, Replacement> entry : replacementsByOffset.entrySet()) {
+            text.append(source, offset, entry.getKey());
+            if (!text.isEmpty() && Character.isLetterOrDigit(text.charAt(text.length() - 1))) {
+                text.append(' '); // SELECT*FROM
+            }
+            text.append(entry.getValue().text());
+            offset = entry.getValue().end();
+            if (offset < source.length() && Character.isLetter(source.charAt(offset))) {
+                text.append(' ');
+            }
+        }
+        return text.append(source, offset, source.length()).toString();
+    }
+}

@@ -1,0 +1,156 @@
+package dev.ordo.sql.system;
+
+import dev.ordo.sql.ast.ObjectName;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogContext;
+import dev.ordo.sql.catalog.CatalogObject;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between oids and names as one search path sees them, for regclass and the other reg types. */
+public final class ObjectNames {
+    private final Catalog catalog;
+    private final List<String> searchPath;
+
+    public ObjectNames(Catalog catalog, List<String> searchPath) {
+        this.catalog = catalog;
+        this.searchPath = searchPath;
+    }
+
+    ObjectNames(CatalogContext context) {
+        this(context.getCatalog(), context.getExpandedSearchPath());
+    }
+
+    /** Returns the oid of the object that {@code regType} calls {@code text}, or throws if there is none. */
+    public long resolveOid(SqlType regType, String text) {
+        Integer oid = findOid(regType, text);
+        if (oid != null) {
+            return oid;
+        }
+        throw switch (regType.name()) {
+            case "regclass" -> createUndefinedError(SqlState.UNDEFINED_TABLE, "relation", text);
+            case "regtype" -> createUndefinedError(SqlState.UNDEFINED_OBJECT, "type", text);
+            case "regnamespace" -> createUndefinedError(SqlState.INVALID_SCHEMA_NAME, "schema", text);
+            case "regrole" -> createUndefinedError(SqlState.UNDEFINED_OBJECT, "role", text);
+            default -> createUndefinedError(SqlState.UNDEFINED_FUNCTION, "function", text);
+        };
+    }
+
+    private static SqlException createUndefinedError(SqlState state, String kind, String text) {
+        return new SqlException(state, kind + " \"" + text + "\" does not exist");
+    }
+
+    @Nullable
+    Integer findOid(SqlType regType, String text) {
+        if (regType.isSameAs(Types.REGTYPE)) {
+            SqlType type = catalog.findType(Parser.parseTypeName(text), searchPath);
+            return type == null ? null : type.oid();
+        }
+        if (regType.isSameAs(Types.REGPROCEDURE)) {
+            return getOid(catalog.findRoutine(Parser.parseRoutineName(text), searchPath));
+        }
+        QualifiedName name = Parser.parseQualifiedName(text);
+        return switch (regType.name()) {
+            case "regclass" -> findRelationOid(name);
+            case "regnamespace" -> getOid(catalog.findSchema(name.name()));
+            case "regrole" -> getOid(catalog.findRole(name.name()));
+            default -> getOid(catalog.findRoutine(new ObjectName(ObjectName.Kind.FUNCTION, name), searchPath));
+        };
+    }
+
+    private @Nullable Integer findRelationOid(QualifiedName name) {
+        for (Schema schema : catalog.getCandidateSchemas(name, searchPath)) {
+            QualifiedName qualified = new QualifiedName(schema.name(), name.name());
+            Relation relation = catalog.findRelation(qualified, searchPath);
+            if (relation != null) {
+                return relation.oid();
+            }
+            TableIndex found = catalog.findIndex(qualified, searchPath);
+            if (found != null) {
+                return found.index().oid();
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Integer getOid(@Nullable CatalogObject object) {
+        return object == null ? null : object.oid();
+    }
+
+    /** Returns the text that {@code regType} prints for {@code oid}, or null if there is no such object. */
+    public @Nullable String findName(SqlType regType, long oid) {
+        Object object = catalog.findObject((int) oid);
+        TableIndex index = catalog.findIndex((int) oid);
+        SqlType type = catalog.findType((int) oid);
+        return switch (regType.name()) {
+            case "regclass" ->
+                index != null
+                        ? Identifiers.quote(getIndexName(index))
+                        : object instanceof Relation relation ? format(relation) : null;
+            case "regtype" -> type != null ? formatType(type) : null;
+            case "regnamespace" -> object instanceof Schema schema ? Identifiers.quote(schema.name()) : null;
+            case "regrole" -> object instanceof Role role ? Identifiers.quote(role.name()) : null;
+            case "regproc" -> object instanceof Routine routine ? format(routine) : null;
+            case "regprocedure" ->
+                object instanceof Routine routine
+                        ? format(routine) + "("
+                                + String.join(
+                                        ",",
+                                        routine.getInputTypes().stream()
+                                                .map(this::formatType)
+                                                .toList()) + ")"
+                        : null;
+            default -> null;
+        };
+    }
+
+    /** Returns the name of {@code object}, with its schema only if the search path does not find it. */
+    QualifiedName getShortestName(SchemaObject object) {
+        QualifiedName name = QualifiedName.of(object.name());
+        boolean isVisible = switch (object) {
+            case Relation _ -> Objects.equals(findRelationOid(name), object.oid());
+            case EnumDefinition _ ->
+                Types.findByName(object.name()) == null && object.equals(catalog.findEnum(name, searchPath));
+            case Routine routine ->
+                catalog.getRoutines(name, searchPath).stream()
+                        .filter(other -> other.hasInputTypes(routine.getInputTypes()))
+                        .limit(1)
+                        .anyMatch(routine::equals);
+        };
+        return isVisible ? name : catalog.getQualifiedName(object);
+    }
+
+    QualifiedName getIndexName(TableIndex found) {
+        QualifiedName name = QualifiedName.of(found.index().name());
+        return Objects.equals(findRelationOid(name), found.index().oid())
+                ? name
+                : new QualifiedName(catalog.getSchema(found.table().schemaOid()).name(), name.name());
+    }
+
+    String format(SchemaObject object) {
+        return Identifiers.quote(getShortestName(object));
+    }
+
+    /** Returns {@code type} as {@code format_type} prints it. */
+    String formatType(SqlType type) {
+        SqlType element = type.isArray() ? type.elementType() : type;
+        return catalog.findObject(element.oid()) instanceof EnumDefinition definition
+                ? format(definition) + (type.isArray() ? "[]" : "")
+                : type.toString();
+    }
+}
