@@ -182,13 +182,13 @@ public final class Broadcast {
     /**
      * Starts replacing the applied state by a peer's checkpoint, whose stored state is {@code checkpoint}. Delivery
      * stops, and entries that were delivered only optimistically are discarded. The log is reset unless it covers the
-     * checkpoint, and follows the live stream meanwhile. It may be called again with another checkpoint.
+     * checkpoint, and follows the live stream meanwhile. It may be called again with another checkpoint. Once the
+     * checkpoint is installed, restart the site from its disk.
      */
     public void beginStateTransfer(OrderState checkpoint) {
         beginEvent();
         long seqno = checkpoint.getSeqno();
-        delivery.beginStateTransfer(seqno);
-        submissions.endEpoch();
+        delivery.beginStateTransfer();
         repair.cancel();
         election.observeView(checkpoint.getView());
         if (log.covers(checkpoint)) {
@@ -201,11 +201,6 @@ public final class Broadcast {
             delivery.requireStateTransfer("the checkpoint is older than the local log: seqno=%d, firstSeqno=%d"
                     .formatted(seqno, log.getFirstSeqno()));
         }
-    }
-
-    /** Reports that the checkpoint is installed. Delivery continues at the seqno after it. */
-    public void completeStateTransfer() {
-        delivery.completeStateTransfer();
     }
 
     /** Hands the sequencer role over and declines it from now on. Keep driving until the status shows the change. */
@@ -305,7 +300,8 @@ public final class Broadcast {
                     nextTimerNanos = 0;
                 }
             }
-            case PayloadRequest request -> logServer.handlePayloadRequest(peer, request);
+            case PayloadRequest request ->
+                logServer.handlePayloadRequest(peer, getSender(request.requesterSiteId()), request);
             case LogRequest request -> logServer.handleLogRequest(peer, request);
             case LogResponse response -> {
                 election.observeView(response.view());

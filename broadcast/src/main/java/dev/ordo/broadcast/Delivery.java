@@ -3,7 +3,7 @@ package dev.ordo.broadcast;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** Passes the log to the {@link DeliveryListener} at its pace, and pauses while a state transfer replaces its state. */
+/** Passes the log to the {@link DeliveryListener} at its pace, until a state transfer begins. */
 final class Delivery {
     private final LocalSite site;
     private final ReplicatedLog log;
@@ -20,8 +20,6 @@ final class Delivery {
     private boolean hasAppliedState;
     private boolean isTransferRequired;
     private boolean isTransferRunning;
-    /** Distinguishes the reads that were issued before the last state transfer began. */
-    private int transferCount;
 
     Delivery(LocalSite site, ReplicatedLog log, DiskQueue disk, DeliveryListener listener, RecoveredLog recovered) {
         this.site = site;
@@ -29,7 +27,9 @@ final class Delivery {
         this.disk = disk;
         this.listener = listener;
         this.hasAppliedState = recovered.hasAppliedState;
-        restartAfter(recovered.baseSeqno);
+        this.optimisticSeqno = recovered.baseSeqno;
+        this.uniformSeqno = recovered.baseSeqno;
+        this.appliedSeqno = recovered.baseSeqno;
     }
 
     long getAppliedSeqno() {
@@ -48,23 +48,11 @@ final class Delivery {
         }
     }
 
-    void beginStateTransfer(long checkpointSeqno) {
-        if (optimisticSeqno > uniformSeqno) {
-            listener.discardOptimistic(uniformSeqno + 1);
-        }
+    void beginStateTransfer() {
+        discardFrom(uniformSeqno + 1);
         hasAppliedState = false;
         isTransferRequired = false;
         isTransferRunning = true;
-        transferCount++;
-        restartAfter(checkpointSeqno);
-    }
-
-    void completeStateTransfer() {
-        if (!isTransferRunning) {
-            throw new IllegalStateException("completeStateTransfer without beginStateTransfer: siteId=" + site.id);
-        }
-        isTransferRunning = false;
-        hasAppliedState = true;
     }
 
     void handleApplied(long seqno) {
@@ -82,15 +70,7 @@ final class Delivery {
         } else if (!isTransferRunning) {
             requireStateTransfer("the site has no applied state");
         }
-        log.evict(optimisticSeqno);
-    }
-
-    private void restartAfter(long seqno) {
-        optimisticSeqno = seqno;
-        uniformSeqno = seqno;
-        appliedSeqno = seqno;
-        unappliedEntries.clear();
-        unappliedBytes = 0;
+        log.evict(hasAppliedState ? optimisticSeqno : Long.MAX_VALUE);
     }
 
     private void discardFrom(long firstSeqno) {
@@ -141,10 +121,9 @@ final class Delivery {
             return;
         }
         isReading = true;
-        int transferCountAtRead = transferCount;
         disk.readEntries(optimisticSeqno + 1, log.getFirstSeqnoInMemory() - 1, entries -> {
             isReading = false;
-            if (transferCount == transferCountAtRead) {
+            if (hasAppliedState) {
                 handleEntriesRead(entries);
             }
         });

@@ -242,14 +242,21 @@ final class Election {
         }
     }
 
+    /** Returns whether a campaign is running that this site supports, or will support. */
     private boolean awaitsCandidate() {
-        if (vote.candidateSiteId() == 0 || vote.candidateSiteId() == site.id) {
-            return false;
+        for (Peer peer : peers.getAll()) {
+            SiteReport.Standing standing = peer.getStanding();
+            boolean isSupported = vote.candidateSiteId() == 0
+                    ? !log.getLastPosition().isAfter(peer.lastPosition)
+                    : vote.candidateSiteId() == peer.id;
+            boolean isCampaigning = standing.view() == vote.view()
+                    ? standing.role() == Role.CANDIDATE
+                    : vote.candidateSiteId() == peer.id && site.isRecent(grantedNanos);
+            if (peer.isConnected && isSupported && isCampaigning) {
+                return true;
+            }
         }
-        Peer candidate = peers.get(vote.candidateSiteId());
-        SiteReport.Standing standing = candidate.getStanding();
-        boolean isCampaigning = standing.view() == vote.view() && standing.role() == Role.CANDIDATE;
-        return candidate.isAlive() && (isCampaigning || (standing.view() < vote.view() && site.isRecent(grantedNanos)));
+        return false;
     }
 
     private boolean hasPreVotes() {

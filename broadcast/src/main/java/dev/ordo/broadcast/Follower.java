@@ -133,7 +133,7 @@ final class Follower {
             }
         }
         if (!missingPayloads.isEmpty()) {
-            sendToNearestPeer(new PayloadRequest(missingPayloads));
+            sendToNearestPeer(new PayloadRequest(site.id, missingPayloads));
         }
         return delayNanos;
     }

@@ -64,7 +64,7 @@ final class Heartbeats {
         if (delivery.awaitsState()) {
             return Participation.STATE_TRANSFER;
         }
-        if (!SiteSet.contains(log.getRecipientSet(), site.id)) {
+        if (!SiteSet.contains(log.getRecipientSet(), site.id) || isExcludedBySequencer()) {
             // An added site's checkpoint may precede the entry that adds it.
             return wasConfigured ? Participation.REMOVED : Participation.REJOINING;
         }
@@ -105,6 +105,7 @@ final class Heartbeats {
         SiteReport report = new SiteReport(
                 standing,
                 peers.getHeardSites(),
+                log.getRecipientSet(),
                 log.getFirstSeqno(),
                 log.getLastPosition(),
                 log.getStablePosition(),
@@ -119,6 +120,14 @@ final class Heartbeats {
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }
+    }
+
+    private boolean isExcludedBySequencer() {
+        if (election.getRole() != Role.FOLLOWER || !election.hasWorkingSequencer()) {
+            return false;
+        }
+        SiteReport report = peers.get(election.getSequencerId()).report;
+        return report.standing().view() == election.getView() && !report.serves(site.id);
     }
 
     private boolean seesProgress() {

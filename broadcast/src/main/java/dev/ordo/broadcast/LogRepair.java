@@ -148,10 +148,14 @@ final class LogRepair {
         return true;
     }
 
+    private boolean canServe(Peer peer) {
+        return peer.isConnected && peer.report.serves(site.id);
+    }
+
     private LogPosition findBestPosition() {
         LogPosition bestPosition = LogPosition.NONE;
         for (Peer peer : peers.getAll()) {
-            if (peer.isConnected && peer.lastPosition.isAfter(bestPosition)) {
+            if (canServe(peer) && peer.lastPosition.isAfter(bestPosition)) {
                 bestPosition = peer.lastPosition;
             }
         }
@@ -163,7 +167,7 @@ final class LogRepair {
         long bestCostNanos = Long.MAX_VALUE;
         boolean isRetained = false;
         for (Peer peer : peers.getAll()) {
-            if (!peer.isConnected || !peer.lastPosition.isAfter(log.getLastPosition())) {
+            if (!canServe(peer) || !peer.lastPosition.isAfter(log.getLastPosition())) {
                 continue;
             }
             if (isOfLaterGeneration(peer.lastPosition.view()) && peer.lastPosition.seqno() <= log.getStableSeqno()) {

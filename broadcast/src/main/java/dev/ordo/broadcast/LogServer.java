@@ -45,7 +45,8 @@ final class LogServer {
         }
     }
 
-    void handlePayloadRequest(Peer peer, PayloadRequest request) {
+    void handlePayloadRequest(Peer sender, Peer requester, PayloadRequest request) {
+        List<MissingPayload> absentPayloads = new ArrayList<>();
         for (MissingPayload missing : request.payloads()) {
             Payload payload = pool.find(missing.id());
             if (payload == null
@@ -56,8 +57,16 @@ final class LogServer {
             }
             if (payload != null) {
                 // Not on the payload channel: if this site is the origin, that connection is the stalled one.
-                peers.send(peer, Channel.CATCH_UP, new Submission(payload));
+                peers.send(requester, Channel.CATCH_UP, new Submission(payload));
+            } else {
+                absentPayloads.add(missing);
             }
+        }
+        if (!absentPayloads.isEmpty() && sender.id == requester.id && requester.id != election.getSequencerId()) {
+            peers.sendToAll(
+                    SiteSet.of(election.getSequencerId()),
+                    Channel.CONTROL,
+                    new PayloadRequest(requester.id, absentPayloads));
         }
     }
 

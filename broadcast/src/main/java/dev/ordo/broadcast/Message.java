@@ -43,8 +43,8 @@ sealed interface Message {
     /** The sender's log is durable up to this entry, and it had seen no higher view when it sent this. */
     record Ack(LogPosition position) implements Message {}
 
-    /** Asks for payloads that were ordered but have not arrived. */
-    record PayloadRequest(List<MissingPayload> payloads) implements Message {}
+    /** Asks for payloads that were ordered but have not arrived. A peer that lacks them passes it to the sequencer. */
+    record PayloadRequest(int requesterSiteId, List<MissingPayload> payloads) implements Message {}
 
     record MissingPayload(long seqno, PayloadId id) {}
 

@@ -54,6 +54,7 @@ final class MessageCodec {
             case Ack ack -> writePosition(writer.writeByte(ACK), ack.position());
             case PayloadRequest request ->
                 writer.writeByte(PAYLOAD_REQUEST)
+                        .writeVarLong(request.requesterSiteId())
                         .writeList(
                                 request.payloads(),
                                 (output, missing) ->
@@ -96,8 +97,10 @@ final class MessageCodec {
             case ORDER -> readOrder(reader);
             case ACK -> new Ack(readPosition(reader));
             case PAYLOAD_REQUEST ->
-                new PayloadRequest(reader.readList(
-                        input -> new MissingPayload(input.readVarLong(), readPayloadId(input.readSiteId(), input))));
+                new PayloadRequest(
+                        reader.readSiteId(),
+                        reader.readList(input ->
+                                new MissingPayload(input.readVarLong(), readPayloadId(input.readSiteId(), input))));
             case LOG_REQUEST -> new LogRequest(reader.readVarLong(), reader.readVarLong());
             case LOG_RESPONSE ->
                 new LogResponse(
@@ -182,7 +185,9 @@ final class MessageCodec {
                 .writeBoolean(standing.isEligible())
                 .writeBoolean(standing.seeksSequencer())
                 .writeBoolean(standing.seesProgress());
-        writer.writeVarLong(report.heardSites()).writeVarLong(report.firstSeqno());
+        writer.writeVarLong(report.heardSites())
+                .writeVarLong(report.servedSites())
+                .writeVarLong(report.firstSeqno());
         writePosition(writer, report.lastPosition());
         writePosition(writer, report.stablePosition());
         writePosition(writer, report.ack());
@@ -204,6 +209,7 @@ final class MessageCodec {
                         reader.readBoolean(),
                         reader.readBoolean(),
                         reader.readBoolean()),
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 readPosition(reader),

@@ -79,7 +79,8 @@ final class Placement {
         if (!sequencer.isOrdering() || site.getNanosSince(handoverNanos) < retryNanos) {
             return;
         }
-        Peer successor = findSuccessor();
+        // Except for a move to a better site, the successor has to do without this site's acks.
+        Peer successor = findSuccessor(reason == View.Reason.PLACEMENT ? 0 : site.id);
         if (successor != null) {
             handoverNanos = site.getNowNanos();
             sequencer.pause(site.failureTimeoutNanos);
@@ -91,13 +92,15 @@ final class Placement {
         if (!hearsSequencer()) {
             return; // All sites must rank the candidates by the same costs, so none changes during an election.
         }
-        long costNanos = computeCostNanos(site.id);
         long minGainNanos = site.failureTimeoutNanos / MIN_GAIN_DIVISOR;
-        if (Math.abs(costNanos - advertisedCostMillis * NANOS_PER_MILLI) > minGainNanos / 2) {
-            advertisedCostMillis = costNanos / NANOS_PER_MILLI;
+        long failoverCostNanos = computeCostNanos(site.id, election.getSequencerId());
+        if (Math.abs(failoverCostNanos - advertisedCostMillis * NANOS_PER_MILLI) > minGainNanos / 2) {
+            advertisedCostMillis = failoverCostNanos / NANOS_PER_MILLI;
         }
-        Peer successor = sequencer.isOrdering() ? findSuccessor() : null;
-        if (successor == null || computeCostNanos(successor.id) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
+        Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
+        long costNanos = computeCostNanos(site.id, 0);
+        if (successor == null
+                || computeCostNanos(successor.id, 0) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
             wellPlacedNanos = site.getNowNanos();
         } else if (site.getNanosSince(wellPlacedNanos) >= HYSTERESIS_TIMEOUTS * site.failureTimeoutNanos) {
             wellPlacedNanos = site.getNowNanos();
@@ -113,14 +116,14 @@ final class Placement {
                                 < 2 * site.settings.getHeartbeatIntervalNanos());
     }
 
-    private @Nullable Peer findSuccessor() {
+    private @Nullable Peer findSuccessor(int absentSiteId) {
         Peer successor = null;
         long bestCostNanos = Long.MAX_VALUE;
         for (Peer peer : peers.getAll()) {
             if (SiteSet.contains(log.getVoterSet(), peer.id)
                     && peer.getStanding().isEligible()
                     && isCurrent(peer)) {
-                long costNanos = computeCostNanos(peer.id);
+                long costNanos = computeCostNanos(peer.id, absentSiteId);
                 if (costNanos < bestCostNanos) {
                     bestCostNanos = costNanos;
                     successor = peer;
@@ -133,10 +136,12 @@ final class Placement {
     /**
      * Returns the worst origin's commit latency under this sequencer: the delay to the sequencer, and from there through
      * a majority back to the origin. A tenth of the mean is added to break ties.
+     *
+     * @param absentSiteId a site to leave out, or 0
      */
-    private long computeCostNanos(int sequencerId) {
+    private long computeCostNanos(int sequencerId, int absentSiteId) {
         long[] ownRoundTripMicros = peers.getRoundTripMicros();
-        long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet();
+        long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet() & ~SiteSet.of(absentSiteId);
         int[] voterIds = SiteSet.toList(memberSet & log.getVoterSet()).stream()
                 .mapToInt(Integer::intValue)
                 .toArray();

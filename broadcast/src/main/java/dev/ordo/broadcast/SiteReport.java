@@ -6,12 +6,14 @@ import dev.ordo.broadcast.BroadcastStatus.Participation;
  * What a site tells all others about itself in each heartbeat.
  *
  * @param heardSites the {@link SiteSet} that it hears on direct links
- * @param placementCostMillis its commit latency as sequencer, which ranks candidates
+ * @param servedSites the {@link SiteSet} of its configuration, to which alone it sends entries
+ * @param placementCostMillis the commit latency if it replaced a failed sequencer, which ranks candidates
  * @param roundTripMicros by site id; 0 where there is no direct link
  */
 record SiteReport(
         Standing standing,
         long heardSites,
+        long servedSites,
         long firstSeqno,
         LogPosition lastPosition,
         LogPosition stablePosition,
@@ -21,6 +23,7 @@ record SiteReport(
         long[] roundTripMicros) {
     static final SiteReport UNKNOWN = new SiteReport(
             new Standing(0, Role.FOLLOWER, Participation.REJOINING, false, false, false, false, false),
+            SiteSet.EMPTY,
             SiteSet.EMPTY,
             0,
             LogPosition.NONE,
@@ -47,6 +50,10 @@ record SiteReport(
             boolean isEligible,
             boolean seeksSequencer,
             boolean seesProgress) {}
+
+    boolean serves(int siteId) {
+        return SiteSet.contains(servedSites, siteId);
+    }
 
     boolean hears(int siteId) {
         return SiteSet.contains(heardSites, siteId);

@@ -1,0 +1,139 @@
+package dev.ordo.simulation;
+
+import static dev.ordo.simulation.EventLoop.MILLISECOND;
+import static dev.ordo.simulation.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.View.Reason;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What commits and view changes cost, in simulated time. */
+class LatencyScenarioTest {
+    /** By site: the delay to site 1, and from there through a majority back to the site. */
+    private static final long[] NETWORK_LATENCY_MILLIS = {66, 106, 116, 100, 112, 100, 100, 124, 124};
+
+    @Test
+    void commitsInThreeOneWayDelays() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), MILLISECOND, 100).startSites();
+        for (int siteId = 1; siteId <= 9; siteId++) {
+            long expectedMillis = NETWORK_LATENCY_MILLIS[siteId - 1];
+            assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, siteId))
+                    .isBetween(expectedMillis, expectedMillis + 5);
+        }
+        assertThat(scenario.getStatus(9).counters().requestedPayloadCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 9, 15})
+    void commitsAtEverySite(int siteCount) {
+        Scenario scenario = Scenario.start(siteCount);
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, SECOND, scenario.getRunningSiteIds()))
+                .isLessThan(170);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOverWithinOneSecond(boolean isSilentlyCutOff) {
+        for (long seed = 1; seed <= 10; seed++) {
+            Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
+            int sequencerId = scenario.cluster.findSequencerId();
+            Runnable fault = isSilentlyCutOff
+                    ? () -> scenario.network.isolate(sequencerId)
+                    : () -> scenario.cluster.crash(sequencerId, 0);
+            assertThat(scenario.measureWorstLatencyMillis(fault, 3 * SECOND, scenario.getSiteIdsExcept(sequencerId)))
+                    .isLessThan(1000);
+            assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP, Reason.SEQUENCER_TIMEOUT);
+        }
+    }
+
+    @Test
+    void stallsUnderOneSecondWhenEveryRoundTripIs160Millis() {
+        for (long seed = 1; seed <= 10; seed++) {
+            Scenario scenario = new Scenario(seed, ClusterOptions.createDefault(5), 10 * MILLISECOND, 100);
+            for (int firstId = 1; firstId <= 5; firstId++) {
+                for (int secondId = 1; secondId < firstId; secondId++) {
+                    scenario.network.setDelay(firstId, secondId, 80 * MILLISECOND);
+                }
+            }
+            scenario.startSites();
+            int sequencerId = scenario.cluster.findSequencerId();
+            long worstMillis = scenario.measureWorstLatencyMillis(
+                    () -> scenario.cluster.crash(sequencerId, 0), 3 * SECOND, scenario.getSiteIdsExcept(sequencerId));
+            assertThat(worstMillis - 3 * 80).isLessThan(1000);
+        }
+    }
+
+    @Test
+    void stallsNothingWhenFourFollowersCrash() {
+        Scenario scenario = Scenario.start(9);
+        Runnable fault = () -> IntStream.of(2, 4, 6, 7).forEach(siteId -> scenario.cluster.crash(siteId, 0));
+        // The slowest path among the survivors is 48 + 34 + 80 ms.
+        assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, 1, 3, 5, 8, 9))
+                .isLessThan(180);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void handsOverOnShutdownWithoutTimeout() {
+        Scenario scenario = Scenario.start(9);
+        SiteProcess sequencer = scenario.cluster.findProcess(1);
+        Runnable shutdown = () -> {
+            sequencer.execute(sequencer.broadcast::prepareShutdown);
+            scenario.waitUntil(
+                    "the role has moved", () -> !sequencer.getStatus().isSequencer());
+            scenario.cluster.crash(1, 1);
+        };
+        assertThat(scenario.measureWorstLatencyMillis(shutdown, 2 * SECOND, scenario.getSiteIdsExcept(1)) - 124)
+                .isLessThan(300);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP, Reason.SHUTDOWN);
+    }
+
+    @Test
+    void movesSequencerBackToBestSiteOnce() {
+        Scenario scenario = Scenario.start(9);
+        scenario.cluster.crash(1, 0);
+        scenario.loop.runFor(2 * SECOND);
+        scenario.cluster.start(1);
+        scenario.awaitActive(1);
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, 40 * SECOND, scenario.getSiteIdsExcept(1)) - 124)
+                .isLessThan(300);
+        assertThat(scenario.cluster.findSequencerId()).isEqualTo(1);
+        assertThat(scenario.getViewChangeReasons())
+                .containsExactly(Reason.STARTUP, Reason.SEQUENCER_TIMEOUT, Reason.PLACEMENT);
+    }
+
+    @Test
+    void keepsViewUnderLossAndShortPauses() {
+        Scenario scenario = Scenario.start(9);
+        scenario.network.retransmissionProbability = 0.01;
+        for (int round = 0; round < 100; round++) {
+            SimulatedSite site = scenario.cluster.getSite(1 + scenario.loop.random.nextInt(9));
+            site.pausedUntilNanos = scenario.loop.getNowNanos() + 200 * MILLISECOND;
+            scenario.loop.runFor(400 * MILLISECOND);
+        }
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void keepsViewWhenWholeMachineFreezes() {
+        Scenario scenario = Scenario.start(9);
+        Runnable freeze = () -> scenario.cluster
+                .getSites()
+                .forEach(site -> site.pausedUntilNanos = scenario.loop.getNowNanos() + 2 * SECOND);
+        scenario.measureWorstLatencyMillis(freeze, 5 * SECOND, scenario.getRunningSiteIds());
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void fetchesMissingPayloadsFromNearPeer() {
+        Scenario scenario = Scenario.start(9);
+        // Site 8 is 20 ms from site 9, and 48 ms from the sequencer.
+        Runnable fault = () -> scenario.network.cutChannel(5, 9, Channel.PAYLOAD);
+        assertThat(scenario.measureWorstLatencyMillis(fault, 3 * SECOND, 9)).isLessThan(150);
+        assertThat(scenario.getStatus(9).counters().requestedPayloadCount()).isPositive();
+    }
+}

@@ -1,0 +1,129 @@
+package dev.ordo.simulation;
+
+import static dev.ordo.simulation.EventLoop.MILLISECOND;
+import static dev.ordo.simulation.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
+import dev.ordo.broadcast.View.Reason;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Full, partial, one-way and flapping partitions. Site 1 starts as the sequencer. */
+class PartitionScenarioTest {
+    private static final long P4_BOUND_MILLIS = 3000;
+
+    @Test
+    void commitsOnlyAtMajoritySide() {
+        Scenario scenario = Scenario.start(5);
+        Runnable fault = () -> IntStream.of(3, 4, 5).forEach(siteId -> {
+            scenario.network.cut(1, siteId);
+            scenario.network.cut(2, siteId);
+        });
+        assertThat(scenario.measureWorstLatencyMillis(fault, 3 * SECOND, 3, 4, 5))
+                .isLessThan(1000);
+        assertThat(scenario.getStatus(1).hasMajority()).isFalse();
+        assertThat(scenario.getStatus(2).sequencerSiteId()).isZero();
+        assertThat(scenario.getStatus(1).stableSeqno())
+                .isLessThan(scenario.getStatus(1).lastSeqno());
+
+        long view = scenario.getStatus(3).view();
+        scenario.measureWorstLatencyMillis(scenario.network::restoreAll, 3 * SECOND, 1, 2, 3, 4, 5);
+        assertThat(scenario.getStatus(1).view()).isEqualTo(view);
+        assertThat(scenario.getStatus(1).counters().discardedEntryCount()).isPositive();
+    }
+
+    /** The chained case of OmniPaxos: two sites that cannot hear each other must not keep deposing each other. */
+    @Test
+    void relaysForSiteThatCannotReachSequencer() {
+        Scenario scenario = Scenario.start(3);
+        assertThat(scenario.measureWorstLatencyMillis(() -> scenario.network.cut(1, 3), 8 * SECOND, 1, 2, 3))
+                .isLessThan(1000);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+        assertThat(scenario.getStatus(3).peers())
+                .extracting(PeerStatus::relaySiteId)
+                .containsExactly(2, 0);
+    }
+
+    /** The quorum-loss case: the sequencer is alive, but only site 5 is connected to a majority. */
+    @Test
+    void electsOnlyWellConnectedSite() {
+        Scenario scenario = Scenario.start(5);
+        assertThat(scenario.measureWorstLatencyMillis(() -> connectOnlyThrough(scenario, 5), 5 * SECOND, 1, 2, 3, 4, 5))
+                .isLessThan(P4_BOUND_MILLIS);
+        assertThat(scenario.cluster.findSequencerId()).isEqualTo(5);
+    }
+
+    /** The constrained-election case: the only well-connected site has an old log. */
+    @Test
+    void electsWellConnectedSiteWithOldLog() {
+        Scenario scenario = Scenario.start(5);
+        scenario.network.isolate(5);
+        scenario.loop.runFor(3 * SECOND);
+        Runnable fault = () -> {
+            scenario.network.restoreAll();
+            connectOnlyThrough(scenario, 5);
+            scenario.network.isolate(1);
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, 2, 3, 4))
+                .isLessThan(P4_BOUND_MILLIS);
+        assertThat(scenario.cluster.findSequencerId()).isEqualTo(5);
+    }
+
+    @Test
+    void keepsSequencerOverOneWayLinks() {
+        Scenario scenario = Scenario.start(5);
+        Runnable fault = () -> {
+            scenario.network.cutOneWay(1, 2);
+            scenario.network.cutOneWay(3, 1);
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 8 * SECOND, 1, 2, 3, 4, 5))
+                .isLessThan(1000);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void replacesSequencerThatSendsButCannotReceive() {
+        Scenario scenario = Scenario.start(9);
+        Runnable fault = () -> IntStream.rangeClosed(2, 9).forEach(siteId -> scenario.network.cutOneWay(siteId, 1));
+        assertThat(scenario.measureWorstLatencyMillis(fault, 3 * SECOND, scenario.getSiteIdsExcept(1)))
+                .isLessThan(1000);
+    }
+
+    @Test
+    void ignoresSiteThatReceivesNothing() {
+        Scenario scenario = Scenario.start(5);
+        Runnable fault = () -> {
+            IntStream.rangeClosed(1, 4).forEach(siteId -> scenario.network.cutOneWay(siteId, 5));
+            scenario.loop.runFor(5 * SECOND);
+            scenario.network.restoreAll();
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 2 * SECOND, 1, 2, 3, 4))
+                .isLessThan(200);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void routesAroundFlappingLink() {
+        Scenario scenario = Scenario.start(5);
+        Runnable flap = () -> {
+            for (int round = 0; round < 4; round++) {
+                scenario.network.cut(1, 3);
+                scenario.loop.runFor(500 * MILLISECOND);
+                scenario.network.restoreAll();
+                scenario.loop.runFor(500 * MILLISECOND);
+            }
+        };
+        assertThat(scenario.measureWorstLatencyMillis(flap, 0, 3)).isLessThan(1000);
+        assertThat(scenario.measureWorstLatencyMillis(flap, 0, 3)).isLessThan(200);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    private static void connectOnlyThrough(Scenario scenario, int hubId) {
+        for (int firstId : scenario.getSiteIdsExcept(hubId)) {
+            for (int secondId : scenario.getSiteIdsExcept(hubId)) {
+                scenario.network.cut(firstId, secondId);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.ordo.simulation;
+
+import static dev.ordo.simulation.EventLoop.MILLISECOND;
+import static dev.ordo.simulation.EventLoop.SECOND;
+
+import dev.ordo.broadcast.BroadcastSettings;
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.Configuration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * One seeded run: a random cluster under random faults, whose safety is checked at every step. Then the faults end, and
+ * liveness is checked twice: with all sites, and with a bare majority.
+ */
+final class RandomSimulation {
+    private static final int[] SITE_COUNTS = {1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 7};
+    private static final long FAULT_PERIOD_NANOS = 8 * SECOND;
+    /** Covers the longest fault that may still be running, a state transfer, and catching up through tiny buffers. */
+    private static final long RECOVERY_TIMEOUT_NANOS = 30 * SECOND;
+    /** Promise P4. */
+    private static final long COMMIT_TIMEOUT_NANOS = 3 * SECOND;
+
+    private final EventLoop loop;
+    private final SimulatedCluster cluster;
+
+    RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory) {
+        loop = new EventLoop(seed);
+        cluster = new SimulatedCluster(loop, drawOptions(), applicationFactory);
+        loop.trace("options", cluster.options);
+        long maxDelayNanos = loop.drawDuration(MILLISECOND, 160 * MILLISECOND);
+        for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {
+            for (int secondId = 1; secondId < firstId; secondId++) {
+                long delayNanos = loop.random.nextLong(maxDelayNanos / 8, maxDelayNanos);
+                cluster.network.setDelay(firstId, secondId, Math.min(80 * MILLISECOND, delayNanos));
+            }
+        }
+        cluster.network.jitterNanos = maxDelayNanos / 20;
+        cluster.getSites().forEach(site -> site.clockRate = 1 + loop.random.nextDouble(-0.01, 0.01));
+    }
+
+    /** Runs to the end, and returns the digest of the trace. */
+    long run() {
+        FaultInjector faults = new FaultInjector(cluster);
+        cluster.startAll();
+        faults.start();
+        loop.runFor(FAULT_PERIOD_NANOS);
+        faults.stop();
+        await("all sites rejoin", this::areMembersActive, RECOVERY_TIMEOUT_NANOS);
+        cluster.application.stopLoad();
+        await("all submissions finish", this::isSettled, RECOVERY_TIMEOUT_NANOS);
+        checkBareMajorityCommits();
+        cluster.application.checkHistory();
+        return loop.getTraceDigest();
+    }
+
+    private ClusterOptions drawOptions() {
+        int siteCount = loop.drawChance(0.02) ? 9 : SITE_COUNTS[loop.random.nextInt(SITE_COUNTS.length)];
+        BroadcastSettings defaults = BroadcastSettings.DEFAULT;
+        boolean hasSmallBuffers = loop.drawChance(0.5);
+        BroadcastSettings settings = new BroadcastSettings(
+                defaults.failureTimeoutNanos(),
+                defaults.diskTimeoutNanos(),
+                loop.drawDuration(MILLISECOND / 10, 20 * MILLISECOND),
+                loop.drawChance(0.2),
+                hasSmallBuffers ? 1 << loop.random.nextInt(12, 16) : defaults.maxInFlightBytes(),
+                hasSmallBuffers ? 1 << loop.random.nextInt(11, 16) : defaults.maxUnappliedBytes());
+        long retainedEntryCount = loop.drawChance(0.5) ? Integer.MAX_VALUE : loop.random.nextLong(20, 200);
+        return new ClusterOptions(
+                siteCount, settings, loop.drawDuration(MILLISECOND / 2, 100 * MILLISECOND), retainedEntryCount);
+    }
+
+    private List<SimulatedSite> getMembers() {
+        return cluster.checker.getConfiguration().sites().stream()
+                .map(member -> cluster.getSite(member.id()))
+                .toList();
+    }
+
+    private boolean areMembersActive() {
+        return cluster.checker.getConfiguration().sites().stream().allMatch(Configuration.Site::isVoter)
+                && getMembers().stream()
+                        .allMatch(site ->
+                                site.isRunning() && site.process.getStatus().participation() == Participation.ACTIVE);
+    }
+
+    private boolean isSettled() {
+        long nowNanos = loop.getNowNanos();
+        return areMembersActive()
+                && cluster.application.isIdle()
+                && getMembers().stream()
+                        .allMatch(site -> nowNanos > site.pausedUntilNanos
+                                && nowNanos > site.diskStalledUntilNanos
+                                && nowNanos > site.applyStalledUntilNanos
+                                && site.process.getAppliedSeqno()
+                                        >= cluster.checker.getLastSeqno()
+                                                - getMembers().size());
+    }
+
+    /** Stops as many sites as a majority allows, the sequencer first. Each survivor must then commit in time. */
+    private void checkBareMajorityCommits() {
+        loop.runFor(2 * SECOND); // Lets the frames arrive that the faults have held back.
+        await("the cluster stays settled", this::isSettled, RECOVERY_TIMEOUT_NANOS);
+        List<SimulatedSite> survivors = new ArrayList<>(getMembers());
+        int sequencerId = cluster.findSequencerId();
+        for (int count = (survivors.size() - 1) / 2; count > 0; count--) {
+            SimulatedSite victim = survivors.stream()
+                    .filter(site -> site.id == sequencerId)
+                    .findFirst()
+                    .orElseGet(() -> survivors.get(loop.random.nextInt(survivors.size())));
+            survivors.remove(victim);
+            cluster.crash(victim.id, 0);
+        }
+        Set<Integer> committedSiteIds = new HashSet<>();
+        for (SimulatedSite site : survivors) {
+            SiteProcess process = site.process;
+            process.execute(() -> cluster.application.startProbe(process, () -> committedSiteIds.add(site.id)));
+        }
+        await("a bare majority commits", () -> committedSiteIds.size() == survivors.size(), COMMIT_TIMEOUT_NANOS);
+    }
+
+    private void await(String goal, BooleanSupplier condition, long timeoutNanos) {
+        for (long deadlineNanos = loop.getNowNanos() + timeoutNanos; !condition.getAsBoolean(); ) {
+            if (loop.getNowNanos() >= deadlineNanos) {
+                throw new AssertionError("Liveness: timeout before " + goal + cluster.describe());
+            }
+            loop.runFor(50 * MILLISECOND);
+        }
+    }
+}
