@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Starts one site of a MariaDB Galera cluster in which every site accepts updates. Run it on the first host first.
+# Starts one site of a MariaDB Galera cluster in which every site accepts updates. Run it as an unprivileged
+# user on every host, on the first one first.
 # It creates the database `bench` and the user `bench` without a password, so use it on a private test network only.
 set -euo pipefail
 usage="usage: galera.sh PREFIX DATA_DIRECTORY SITE_NUMBER HOST..."
@@ -26,7 +27,7 @@ max_prepared_stmt_count = 1000000
 binlog_format = ROW
 innodb_autoinc_lock_mode = 2
 innodb_buffer_pool_size = 6G
-innodb_log_file_size = 2G
+innodb_log_file_size = 512M
 innodb_flush_log_at_trx_commit = 1
 wsrep_on = ON
 wsrep_provider = $base/lib/galera/libgalera_smm.so
@@ -34,8 +35,7 @@ wsrep_cluster_address = gcomm://$(IFS=,; echo "${hosts[*]}")
 wsrep_node_address = ${hosts[site - 1]}
 wsrep_slave_threads = 16
 wsrep_provider_options = "evs.send_window=2048;evs.user_send_window=2048;gcs.fc_limit=2048;gcs.fc_factor=0.9;gcs.fc_single_primary=yes;gcs.max_packet_size=1048576;gcache.size=1G"
-# Every site starts from the same empty data directory, so no state transfer is needed.
-wsrep_sst_method = skip
+wsrep_sst_method = rsync
 EOF
 mariadb-install-db --defaults-file="$options" --basedir="$base" --skip-test-db >/dev/null
 mariadbd --defaults-file="$options" --bootstrap --wsrep-on=OFF <<EOF
@@ -48,11 +48,11 @@ EOF
 start_options=()
 ((site > 1)) || start_options=(--wsrep-new-cluster)
 mariadbd --defaults-file="$options" "${start_options[@]}" >>"$data_directory/server.log" 2>&1 &
-for _ in $(seq 120); do
+for _ in $(seq 300); do
   if mariadb --defaults-file="$options" --execute "SHOW STATUS LIKE 'wsrep_ready'" 2>/dev/null | grep --quiet ON; then
     exit
   fi
   sleep 1
 done
-echo "galera.sh: the site is not ready after 120 s; see $data_directory/server.log" >&2
+echo "galera.sh: the site is not ready after 300 s; see $data_directory/server.log" >&2
 exit 1

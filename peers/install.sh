@@ -11,7 +11,7 @@ package_directory=$(mktemp --directory)
 trap 'rm -rf "$package_directory"' EXIT
 cd "$package_directory"
 apt-get download mariadb-server mariadb-server-core mariadb-client mariadb-client-core galera-4 liburing2 libpmem1 \
-  libdaxctl1 libndctl6 libkmod2 libnuma1 libpcre2-posix3 libaio1
+  libdaxctl1 libndctl6 libkmod2 libnuma1 libpcre2-posix3 libaio1 rsync libpopt0 libxxhash0 lsof
 for package in *.deb; do
   dpkg --extract "$package" "$prefix/mariadb"
 done
