@@ -154,9 +154,10 @@ final class Definitions {
             bind(types -> (FunctionBody.Scalar) (context, values) -> body.compute(new Call(context, types, values)));
         }
 
-        void rows(Function<Call, Iterator<@Nullable Object>> body) {
-            bind(types ->
-                    (FunctionBody.SetReturning) (context, values) -> body.apply(new Call(context, types, values)));
+        @SuppressWarnings("unchecked")
+        void rows(Function<Call, Iterable<?>> body) {
+            bind(types -> (FunctionBody.SetReturning) (context, values) -> (Iterator<@Nullable Object>)
+                    body.apply(new Call(context, types, values)).iterator());
         }
 
         void aggregate(Function<List<SqlType>, FunctionBody.Accumulator> factory) {

@@ -38,6 +38,11 @@ public final class FunctionRegistry {
         return overloadsByName.getOrDefault(name, List.of());
     }
 
+    /** Returns the names of all functions and operators, sorted. */
+    public List<String> listNames() {
+        return overloadsByName.keySet().stream().sorted().toList();
+    }
+
     /** Returns whether {@code name} is an aggregate in this registry. */
     public boolean isAggregate(String name) {
         return hasBody(name, FunctionBody.Aggregate.class);
@@ -97,6 +102,18 @@ public final class FunctionRegistry {
         NumericFunctions.register(all);
         FloatFunctions.register(all);
         DateTimeFunctions.register(all);
+        CalendarFunctions.register(all);
+        DateTemplates.register(all);
+        NumberTemplates.register(all);
+        StringFunctions.register(all);
+        LikeOperators.register(all);
+        RegexFunctions.register(all);
+        BinaryFunctions.register(all);
+        ArrayFunctions.register(all);
+        JsonAccessors.register(all);
+        JsonConstructors.register(all);
+        JsonbEditors.register(all);
+        GenericFunctions.register(all);
         AggregateFunctions.register(all);
         all.addAlias("mod", "%");
         all.addAlias("power", "^");

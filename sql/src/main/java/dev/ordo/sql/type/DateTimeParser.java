@@ -224,7 +224,8 @@ public final class DateTimeParser {
                 parseNumber(dateFields.getLast()));
     }
 
-    private static int findName(List<String> names, String word) {
+    /** Returns the index of the name that {@code word} spells or abbreviates, in any case, or -1. */
+    public static int findName(List<String> names, String word) {
         for (int i = 0; i < names.size(); i++) {
             if (word.length() >= 3 && names.get(i).regionMatches(true, 0, word, 0, word.length())) {
                 return i;

@@ -1,0 +1,262 @@
+package dev.ordo.sql.function;
+
+import static dev.ordo.sql.type.DateTimes.MICROS_PER_HOUR;
+import static dev.ordo.sql.type.DateTimes.MICROS_PER_MINUTE;
+import static dev.ordo.sql.type.DateTimes.MICROS_PER_SECOND;
+import static dev.ordo.sql.type.Types.DATE;
+import static dev.ordo.sql.type.Types.INTERVAL;
+import static dev.ordo.sql.type.Types.TEXT;
+import static dev.ordo.sql.type.Types.TIMESTAMP;
+import static dev.ordo.sql.type.Types.TIMESTAMPTZ;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.Definitions.Call;
+import dev.ordo.sql.type.DateTimeFormat;
+import dev.ordo.sql.type.DateTimeParser;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.Interval;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Values;
+import java.time.LocalDate;
+import java.time.temporal.IsoFields;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** {@code to_char}, {@code to_date} and {@code to_timestamp} with date and time templates. */
+final class DateTemplates {
+    /** One template element. Keywords are in upper or lower case; names may also be capitalized. */
+    private static final Pattern ELEMENT = Pattern.compile(
+            "(?<fill>FM|fm)?(?<key>(?i:HH24|HH12|HH|MI|MS|US|SSSSS?|SS|YYYY|YYY|YY|IYYY|IYY|IY|IW|IDDD|ID|MONTH|MON|MM|DAY|DY|DDD|DD|"
+                    + "WW|[AP]M|[AP]\\.M\\.|AD|BC|TZH|TZM|TZ|OF|FF[1-6]|CC|RM|FX|TM|[DQWJYI]))(?<suffix>TH|th)?|\"(?<quoted>[^\"]*+)\"?|.",
+            Pattern.DOTALL);
+
+    private DateTemplates() {}
+
+    static void register(Definitions all) {
+        for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+            all.define("to_char", TEXT, type, TEXT).stable().scalar(DateTemplates::formatValue);
+        }
+        all.define("to_date", DATE, TEXT, TEXT)
+                .stable()
+                .scalar(call -> createDate(parseFields(call.getText(0), call.getText(1))));
+        all.define("to_timestamp", TIMESTAMPTZ, TEXT, TEXT)
+                .stable()
+                .scalar(call -> createTimestamp(
+                        parseFields(call.getText(0), call.getText(1)),
+                        call.context().getTimeZone()));
+    }
+
+    private static @Nullable String formatValue(Call call) {
+        if (call.getText(1).isEmpty() || (call.get(0) instanceof Long timestamp && !DateTimes.isFinite(timestamp))) {
+            return null;
+        }
+        StringBuilder out = new StringBuilder();
+        for (Matcher element = ELEMENT.matcher(call.getText(1)); element.find(); ) {
+            String key = element.group("key");
+            if (key == null) {
+                out.append(Objects.requireNonNullElse(element.group("quoted"), element.group()));
+                continue;
+            }
+            String text = formatField(call, key.toUpperCase(Locale.ROOT));
+            boolean isNumber = Character.isDigit(text.charAt(text.length() - 1)) && !key.equalsIgnoreCase("OF");
+            if (element.group("fill") != null) {
+                text = isNumber && !key.matches("(?i)MS|US|FF.") ? Long.toString(Long.parseLong(text)) : text.trim();
+            }
+            if (!isNumber && !Character.isUpperCase(key.charAt(0))) {
+                text = text.toLowerCase(Locale.ROOT);
+            } else if (key.equals(key.toUpperCase(Locale.ROOT))) {
+                text = text.toUpperCase(Locale.ROOT);
+            }
+            String suffix = element.group("suffix");
+            out.append(text)
+                    .append(
+                            suffix == null || !isNumber
+                                    ? ""
+                                    : suffix.equals("th")
+                                            ? getOrdinalSuffix(text)
+                                            : getOrdinalSuffix(text).toUpperCase(Locale.ROOT));
+            Values.checkLength(out.length());
+        }
+        return out.toString();
+    }
+
+    private static String getOrdinalSuffix(String number) {
+        long lastDigits = Math.abs(Long.parseLong(number) % 100);
+        return lastDigits / 10 == 1 || lastDigits % 10 > 3
+                ? "th"
+                : List.of("th", "st", "nd", "rd").get((int) (lastDigits % 10));
+    }
+
+    private static String formatField(Call call, String key) {
+        long time = call.get(0) instanceof Interval interval
+                ? interval.micros()
+                : DateTimes.getTime(DateTimeFunctions.getLocal(call, 0));
+        long hour = time / MICROS_PER_HOUR;
+        return switch (key) {
+            case "HH24" -> pad(hour, 2);
+            case "HH", "HH12" -> pad(hour % 12 == 0 ? 12 : hour % 12, 2);
+            case "MI" -> pad(time / MICROS_PER_MINUTE % 60, 2);
+            case "SS" -> pad(time / MICROS_PER_SECOND % 60, 2);
+            case "SSSS", "SSSSS" -> pad(time / MICROS_PER_SECOND, 1);
+            case "MS" -> pad(time / 1000 % 1000, 3);
+            case "US" -> pad(time % MICROS_PER_SECOND, 6);
+            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+                pad(time % MICROS_PER_SECOND, 6).substring(0, key.charAt(2) - '0');
+            case "AM", "PM" -> hour % 24 < 12 ? "AM" : "PM";
+            case "A.M.", "P.M." -> hour % 24 < 12 ? "A.M." : "P.M.";
+            default ->
+                call.get(0) instanceof Interval interval
+                        ? formatIntervalField(interval, key)
+                        : formatDateField(call, key);
+        };
+    }
+
+    private static String formatIntervalField(Interval interval, String key) {
+        return switch (key) {
+            case "YYYY" -> pad(interval.months() / 12, 4);
+            case "MM" -> pad(interval.months() % 12, 2);
+            case "DD" -> pad(interval.days(), 2);
+            default -> throw createUnsupportedKey(key);
+        };
+    }
+
+    private static String formatDateField(Call call, String key) {
+        LocalDate date = DateTimes.toLocalDate(DateTimes.getDate(DateTimeFunctions.getLocal(call, 0)));
+        SqlTimeZone zone = DateTimeFunctions.getZone(call, 0);
+        int offsetSeconds = zone.getOffsetSeconds(call.getLong(0));
+        int year = date.getYear() > 0 ? date.getYear() : 1 - date.getYear();
+        String monthName = DateTimeParser.MONTH_NAMES.get(date.getMonthValue() - 1);
+        String dayName = DateTimeParser.DAY_NAMES.get(date.getDayOfWeek().getValue() % 7);
+        return switch (key) {
+            case "YYYY" -> pad(year, 4);
+            case "YYY", "YY", "Y" -> pad(year % 10_000, 4).substring(4 - key.length());
+            case "IYYY" -> pad(date.get(IsoFields.WEEK_BASED_YEAR), 4);
+            case "IW" -> pad(date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2);
+            case "ID" -> pad(date.getDayOfWeek().getValue(), 1);
+            case "MONTH" -> monthName + " ".repeat(9 - monthName.length());
+            case "MON" -> monthName.substring(0, 3);
+            case "MM" -> pad(date.getMonthValue(), 2);
+            case "DAY" -> dayName + " ".repeat(9 - dayName.length());
+            case "DY" -> dayName.substring(0, 3);
+            case "DDD" -> pad(date.getDayOfYear(), 3);
+            case "DD" -> pad(date.getDayOfMonth(), 2);
+            case "D" -> pad(date.getDayOfWeek().getValue() % 7 + 1L, 1);
+            case "Q" -> pad(date.get(IsoFields.QUARTER_OF_YEAR), 1);
+            case "W" -> pad(Math.ceilDiv(date.getDayOfMonth(), 7), 1);
+            case "WW" -> pad(Math.ceilDiv(date.getDayOfYear(), 7), 2);
+            case "J" -> pad(date.getLong(java.time.temporal.JulianFields.JULIAN_DAY), 1);
+            case "AD", "BC" -> date.getYear() > 0 ? "AD" : "BC";
+            case "TZ" -> zone.getAbbreviation(call.getLong(0));
+            case "OF" -> SqlTimeZone.formatOffset(offsetSeconds / 60 * 60);
+            case "TZH" -> SqlTimeZone.formatOffset(offsetSeconds).substring(0, 3);
+            case "TZM" -> pad(Math.abs(offsetSeconds / 60 % 60), 2);
+            default -> throw createUnsupportedKey(key);
+        };
+    }
+
+    private static String pad(long value, int width) {
+        StringBuilder out = new StringBuilder(value < 0 ? "-" : "");
+        DateTimeFormat.appendPadded(out, Math.abs(value), width);
+        return out.toString();
+    }
+
+    /** Returns the text that each template keyword matched. */
+    private static Map<String, String> parseFields(String text, String template) {
+        Map<String, String> fields = new HashMap<>();
+        int position = 0;
+        for (Matcher element = ELEMENT.matcher(template); element.find() && position < text.length(); ) {
+            if (element.group("key") == null) {
+                String literal = Objects.requireNonNullElse(element.group("quoted"), element.group());
+                boolean isSeparator = element.group("quoted") == null && !Character.isLetterOrDigit(literal.charAt(0));
+                boolean isOffsetSign =
+                        "+-".indexOf(text.charAt(position)) >= 0 && template.startsWith("TZH", element.end());
+                position += isSeparator && (isOffsetSign || Character.isLetterOrDigit(text.charAt(position)))
+                        ? 0
+                        : literal.length();
+                continue;
+            }
+            String key = element.group("key").toUpperCase(Locale.ROOT);
+            Matcher value = Pattern.compile("\\s*+(" + getInputSyntax(key) + ")", Pattern.CASE_INSENSITIVE)
+                    .matcher(text)
+                    .region(position, text.length());
+            if (!value.lookingAt()) {
+                throw new SqlException(
+                        SqlState.INVALID_DATETIME_FORMAT,
+                        "invalid value \"" + text.substring(position) + "\" for \"" + key + "\"");
+            }
+            fields.put(
+                    switch (key) {
+                        case "MONTH" -> "MON";
+                        case "HH12" -> "HH";
+                        case "PM" -> "AM";
+                        case "MS" -> "US";
+                        default -> key;
+                    },
+                    value.group(1).toUpperCase(Locale.ROOT));
+            position = value.end() + (element.group("suffix") == null ? 0 : 2);
+        }
+        return fields;
+    }
+
+    private static String getInputSyntax(String key) {
+        return switch (key) {
+            case "YYYY" -> "\\d{1,4}";
+            case "YY", "MM", "DD", "HH24", "HH", "HH12", "MI", "SS", "TZM" -> "\\d{1,2}";
+            case "MS" -> "\\d{1,3}";
+            case "US" -> "\\d{1,6}";
+            case "TZH" -> "[+-]?\\d{1,2}";
+            case "AM", "PM" -> "[ap]m";
+            case "MONTH" -> String.join("|", DateTimeParser.MONTH_NAMES);
+            case "DAY" -> String.join("|", DateTimeParser.DAY_NAMES);
+            case "MON", "DY" ->
+                (key.equals("MON") ? DateTimeParser.MONTH_NAMES : DateTimeParser.DAY_NAMES)
+                        .stream().map(name -> name.substring(0, 3)).collect(Collectors.joining("|"));
+            default -> throw createUnsupportedKey(key);
+        };
+    }
+
+    private static long getNumber(Map<String, String> fields, String key, int defaultValue) {
+        return fields.containsKey(key) ? Integer.parseInt(fields.get(key)) : defaultValue;
+    }
+
+    private static long createDate(Map<String, String> fields) {
+        long shortYear = getNumber(fields, "YY", -1);
+        long year = shortYear < 0 ? getNumber(fields, "YYYY", 0) : shortYear + (shortYear < 70 ? 2000 : 1900);
+        long month = fields.containsKey("MON")
+                ? DateTimeParser.findName(DateTimeParser.MONTH_NAMES, fields.get("MON")) + 1L
+                : getNumber(fields, "MM", 1);
+        return DateTimes.createDate(year, month, getNumber(fields, "DD", 1));
+    }
+
+    private static long createTimestamp(Map<String, String> fields, SqlTimeZone sessionZone) {
+        long hour = getNumber(fields, "HH24", 0);
+        if (fields.containsKey("HH") || fields.containsKey("AM")) {
+            hour = getNumber(fields, "HH", (int) hour);
+            if (hour < 1 || hour > 12) {
+                throw new SqlException(
+                        SqlState.INVALID_DATETIME_FORMAT, "hour \"" + hour + "\" is invalid for the 12-hour clock");
+            }
+            hour = hour % 12 + ("PM".equals(fields.get("AM")) ? 12 : 0);
+        }
+        long fraction = Long.parseLong((fields.getOrDefault("US", "") + "000000").substring(0, 6));
+        long time = DateTimes.createTime(
+                hour, getNumber(fields, "MI", 0), getNumber(fields, "SS", 0) * MICROS_PER_SECOND + fraction);
+        long offsetSeconds = getNumber(fields, "TZH", 0) * 3600
+                + getNumber(fields, "TZM", 0) * (fields.getOrDefault("TZH", "").startsWith("-") ? -60 : 60);
+        return (fields.containsKey("TZH") ? SqlTimeZone.ofOffset((int) offsetSeconds) : sessionZone)
+                .toUtc(DateTimes.toTimestamp(createDate(fields), time));
+    }
+
+    private static SqlException createUnsupportedKey(String key) {
+        return SqlException.unsupported("the template pattern " + key + " in this conversion");
+    }
+}

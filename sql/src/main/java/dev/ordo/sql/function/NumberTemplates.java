@@ -1,0 +1,86 @@
+package dev.ordo.sql.function;
+
+import static dev.ordo.sql.type.Types.FLOAT8;
+import static dev.ordo.sql.type.Types.INT4;
+import static dev.ordo.sql.type.Types.INT8;
+import static dev.ordo.sql.type.Types.NUMERIC;
+import static dev.ordo.sql.type.Types.TEXT;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.Cast;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.SqlType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** {@code to_char} of numbers, for templates of digits, group separators, a decimal point, FM and a leading S. */
+final class NumberTemplates {
+    private static final Pattern TEMPLATE =
+            Pattern.compile("(FM)?(S)?([09,G]{0,200})(?:[.D]([09]{0,200}))?(%?)", Pattern.CASE_INSENSITIVE);
+
+    private NumberTemplates() {}
+
+    static void register(Definitions all) {
+        for (SqlType type : List.of(INT4, INT8, NUMERIC, FLOAT8)) {
+            Cast toNumeric = Casts.resolve(type, NUMERIC, CastContext.EXPLICIT);
+            all.define("to_char", TEXT, type, TEXT)
+                    .stable()
+                    .scalar(call ->
+                            formatNumber((BigDecimal) toNumeric.apply(call.get(0), call.context()), call.getText(1)));
+        }
+    }
+
+    private static String formatNumber(BigDecimal value, String templateText) {
+        Matcher template = TEMPLATE.matcher(templateText);
+        if (!template.matches() || templateText.isEmpty()) {
+            throw SqlException.unsupported("the number template \"" + templateText + "\"");
+        }
+        boolean isFillMode = template.group(1) != null;
+        String integerTemplate = template.group(3).replace('G', ',').replace('g', ',');
+        String fractionTemplate = Objects.requireNonNullElse(template.group(4), "");
+        BigDecimal rounded = value.setScale(fractionTemplate.length(), RoundingMode.HALF_UP);
+        BigInteger integerPart = rounded.abs().toBigInteger();
+        boolean hasFraction = !fractionTemplate.isEmpty();
+        String digits = integerPart.signum() == 0
+                        && hasFraction
+                        && (rounded.signum() != 0 || !isFillMode || fractionTemplate.contains("0"))
+                ? ""
+                : integerPart.toString();
+        String digitTemplate = integerTemplate.replace(",", "");
+        boolean isOverflow = digits.length() > digitTemplate.length();
+        if (isOverflow) {
+            digits = "#".repeat(digitTemplate.length());
+        } else if (digitTemplate.contains("0")) {
+            digits = "0".repeat(Math.max(0, digitTemplate.length() - digitTemplate.indexOf('0') - digits.length()))
+                    + digits;
+        }
+        StringBuilder out = new StringBuilder();
+        for (int i = integerTemplate.length() - 1, remainingCount = digits.length(); remainingCount > 0; i--) {
+            out.append(integerTemplate.charAt(i) == ',' ? ',' : digits.charAt(--remainingCount));
+        }
+        int paddingLength = integerTemplate.length() - out.length();
+        out.append(rounded.signum() < 0 ? "-" : template.group(2) != null ? "+" : isFillMode ? "" : " ")
+                .append(" ".repeat(isFillMode ? 0 : paddingLength))
+                .reverse();
+        if (template.group(4) != null && (hasFraction || isFillMode)) {
+            String plain = rounded.toPlainString();
+            out.append('.')
+                    .append(
+                            isOverflow
+                                    ? "#".repeat(fractionTemplate.length())
+                                    : plain.substring(plain.length() - fractionTemplate.length()));
+            for (int i = fractionTemplate.length() - 1;
+                    isFillMode && i > fractionTemplate.lastIndexOf('0') && out.charAt(out.length() - 1) == '0';
+                    i--) {
+                out.setLength(out.length() - 1);
+            }
+        }
+        return out.append(template.group(5)).toString();
+    }
+}

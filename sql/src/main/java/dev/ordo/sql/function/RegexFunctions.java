@@ -1,0 +1,118 @@
+package dev.ordo.sql.function;
+
+import static dev.ordo.sql.type.Types.BOOL;
+import static dev.ordo.sql.type.Types.BPCHAR;
+import static dev.ordo.sql.type.Types.INT4;
+import static dev.ordo.sql.type.Types.TEXT;
+
+import com.google.re2j.Matcher;
+import dev.ordo.sql.function.Definitions.Call;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The regular expression operators and functions. */
+final class RegexFunctions {
+    private RegexFunctions() {}
+
+    static void register(Definitions all) {
+        for (SqlType type : List.of(TEXT, BPCHAR)) {
+            for (String symbol : List.of("~", "!~", "~*", "!~*")) {
+                all.define(symbol, BOOL, type, TEXT)
+                        .scalar(call -> hasMatch(call, symbol.endsWith("*") ? "i" : "") != symbol.startsWith("!"));
+            }
+        }
+        all.define("regexp_like", BOOL, TEXT, TEXT, TEXT)
+                .optional(1)
+                .scalar(call -> hasMatch(call, getLocalOptions(call)));
+        all.define("regexp_count", INT4, TEXT, TEXT)
+                .scalar(call -> (long) collectGroups(call, "g").size());
+        all.define("regexp_match", TEXT.arrayType(), TEXT, TEXT, TEXT)
+                .optional(1)
+                .scalar(call -> collectGroups(call, getLocalOptions(call)).stream()
+                        .findFirst()
+                        .orElse(null));
+        all.define("regexp_matches", TEXT.arrayType(), TEXT, TEXT, TEXT)
+                .optional(1)
+                .rows(call -> collectGroups(call, call.getText(2, "")));
+        all.define("substring", TEXT, TEXT, TEXT).scalar(call -> {
+            List<List<@Nullable String>> matches = collectGroups(call, "");
+            return matches.isEmpty() ? null : matches.getFirst().getFirst();
+        });
+        all.define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT).optional(1).scalar(RegexFunctions::replaceMatches);
+        all.define("regexp_split_to_array", TEXT.arrayType(), TEXT, TEXT, TEXT)
+                .optional(1)
+                .scalar(RegexFunctions::splitAtMatches);
+        all.define("regexp_split_to_table", TEXT, TEXT, TEXT, TEXT).optional(1).rows(RegexFunctions::splitAtMatches);
+    }
+
+    private static String getLocalOptions(Call call) {
+        if (call.getText(2, "").contains("g")) {
+            throw Definitions.createInvalidParameter("the function does not support the \"global\" option");
+        }
+        return call.getText(2, "");
+    }
+
+    private static boolean hasMatch(Call call, String options) {
+        return Regex.compile(call.getText(1), options).findMatches(call.context(), call.getText(0), false, _ -> {});
+    }
+
+    /** Returns for each match its groups, or the whole match if the pattern has none. */
+    private static List<List<@Nullable String>> collectGroups(Call call, String options) {
+        List<List<@Nullable String>> matches = new ArrayList<>();
+        Regex.compile(call.getText(1), options)
+                .findMatches(call.context(), call.getText(0), options.contains("g"), matcher -> {
+                    List<@Nullable String> groups = new ArrayList<>();
+                    for (int group = Math.min(1, matcher.groupCount()); group <= matcher.groupCount(); group++) {
+                        groups.add(matcher.group(group));
+                    }
+                    matches.add(groups);
+                });
+        return matches;
+    }
+
+    private static String replaceMatches(Call call) {
+        String text = call.getText(0);
+        String options = call.getText(3, "");
+        StringBuilder out = new StringBuilder();
+        int[] copiedEnd = {0};
+        Regex.compile(call.getText(1), options).findMatches(call.context(), text, options.contains("g"), matcher -> {
+            appendReplacement(out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
+            copiedEnd[0] = matcher.end();
+        });
+        return out.append(text, copiedEnd[0], text.length()).toString();
+    }
+
+    private static void appendReplacement(StringBuilder out, String replacement, Matcher matcher) {
+        for (int i = 0; i < replacement.length(); i++) {
+            // The index of the escaped character is the group number; 0 is the whole match and 10 a backslash.
+            int group = replacement.charAt(i) == '\\' && i + 1 < replacement.length()
+                    ? "&123456789\\".indexOf(replacement.charAt(i + 1))
+                    : -1;
+            if (group < 0 || group == 10) {
+                out.append(replacement.charAt(i));
+            } else if (group <= matcher.groupCount()) {
+                out.append(Objects.requireNonNullElse(matcher.group(group), ""));
+            }
+            i += group < 0 ? 0 : 1;
+            Values.checkLength(out.length());
+        }
+    }
+
+    private static List<String> splitAtMatches(Call call) {
+        String text = call.getText(0);
+        List<String> parts = new ArrayList<>();
+        int[] partStart = {0};
+        Regex.compile(call.getText(1), getLocalOptions(call)).findMatches(call.context(), text, true, matcher -> {
+            if (matcher.end() > partStart[0] && matcher.start() < text.length()) {
+                parts.add(text.substring(partStart[0], matcher.start()));
+                partStart[0] = matcher.end();
+            }
+        });
+        parts.add(text.substring(partStart[0]));
+        return parts;
+    }
+}
