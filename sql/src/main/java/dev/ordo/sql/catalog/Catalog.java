@@ -64,7 +64,7 @@ public final class Catalog {
     private final Map<String, Role> rolesByName = new HashMap<>();
     private final Map<ScopedName, Relation> relationsByName = new HashMap<>();
     private final Map<ScopedName, TableIndex> indexesByName = new HashMap<>();
-    private final Map<Integer, TableIndex> indexesByOid = new HashMap<>();
+    private final Map<Integer, Table> tablesByMemberOid = new HashMap<>();
     private final Map<ScopedName, EnumDefinition> enumsByName = new HashMap<>();
     private final Map<ScopedName, List<Routine>> routinesByName = new HashMap<>();
     private final Map<Integer, List<ForeignKey>> foreignKeysByReferencedTable = new HashMap<>();
@@ -101,10 +101,10 @@ public final class Catalog {
         }
         if (object instanceof Table table) {
             for (Index index : table.indexes()) {
-                TableIndex tableIndex = new TableIndex(table, index);
-                indexesByName.put(new ScopedName(table.schemaOid(), index.name()), tableIndex);
-                indexesByOid.put(index.oid(), tableIndex);
+                indexesByName.put(new ScopedName(table.schemaOid(), index.name()), new TableIndex(table, index));
+                tablesByMemberOid.put(index.oid(), table);
             }
+            table.getConstraints().forEach(constraint -> tablesByMemberOid.put(constraint.oid(), table));
             for (ForeignKey key : table.foreignKeys()) {
                 foreignKeysByReferencedTable
                         .computeIfAbsent(key.referencedTableOid(), _ -> new ArrayList<>())
@@ -225,7 +225,13 @@ public final class Catalog {
     }
 
     public @Nullable TableIndex findIndex(int oid) {
-        return indexesByOid.get(oid);
+        Table table = findTableOfMember(oid);
+        return table != null && table.findMember(oid) instanceof Index index ? new TableIndex(table, index) : null;
+    }
+
+    /** Returns the table that has the index or constraint {@code memberOid}, or null. */
+    public @Nullable Table findTableOfMember(int memberOid) {
+        return tablesByMemberOid.get(memberOid);
     }
 
     /** Returns whether a relation or an index of the schema is called {@code name}. */
@@ -242,6 +248,15 @@ public final class Catalog {
     /** Returns the sequences that are OWNED BY the column. */
     public List<Sequence> getOwnedSequences(int tableOid, int columnId) {
         return List.copyOf(sequencesByOwner.getOrDefault(new ColumnKey(tableOid, columnId), List.of()));
+    }
+
+    /** Returns whether {@code sequence} generates the values of an identity column. */
+    public boolean isIdentitySequence(Sequence sequence) {
+        return sequence.ownerTableOid() != 0
+                && getTable(sequence.ownerTableOid())
+                                .getColumn(sequence.ownerColumnId())
+                                .identity()
+                        != Column.Identity.NONE;
     }
 
     /** Returns the functions and procedures called {@code name}, in search path order. */

@@ -17,8 +17,4 @@ public record CheckConstraint(int oid, String name, SourceExpression condition, 
     public CheckConstraint withCondition(SourceExpression newCondition) {
         return new CheckConstraint(oid, name, newCondition, isValidated);
     }
-
-    public CheckConstraint markValidated() {
-        return new CheckConstraint(oid, name, condition, true);
-    }
 }

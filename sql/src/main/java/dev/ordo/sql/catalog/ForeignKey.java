@@ -31,11 +31,7 @@ public record ForeignKey(
         return copy(newName, isValidated);
     }
 
-    public ForeignKey markValidated() {
-        return copy(name, true);
-    }
-
-    private ForeignKey copy(String newName, boolean newIsValidated) {
+    ForeignKey copy(String newName, boolean newIsValidated) {
         return new ForeignKey(
                 oid,
                 newName,

@@ -7,4 +7,22 @@ public sealed interface TableMember permits Index, CheckConstraint, ForeignKey {
     String name();
 
     TableMember withName(String newName);
+
+    /** Returns whether the member also covers the rows that are older than it. */
+    default boolean isComplete() {
+        return switch (this) {
+            case Index index -> index.isReadable();
+            case CheckConstraint check -> check.isValidated();
+            case ForeignKey key -> key.isValidated();
+        };
+    }
+
+    /** Returns a copy that is complete. */
+    default TableMember markComplete() {
+        return switch (this) {
+            case Index index -> index.withState(Index.State.READABLE);
+            case CheckConstraint check -> new CheckConstraint(oid(), name(), check.condition(), true);
+            case ForeignKey key -> key.copy(name(), true);
+        };
+    }
 }

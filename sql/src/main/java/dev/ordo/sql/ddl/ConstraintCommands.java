@@ -89,7 +89,8 @@ final class ConstraintCommands {
     void addColumnConstraint(Table table, TableConstraint constraint, @Nullable String uniformColumnName) {
         Column column = uniformColumnName == null ? null : table.getColumn(uniformColumnName);
         if (column != null && constraint instanceof TableConstraint.ForeignKey && column.missingValue() == null) {
-            context.editor.put(table.withMember(markComplete(defineConstraint(table, constraint))));
+            context.editor.put(
+                    table.withMember(defineConstraint(table, constraint).markComplete()));
         } else if (column != null
                 && constraint instanceof TableConstraint.Check definition
                 && DdlContext.getColumnNames(definition.condition()).equals(List.of(column.name()))) {
@@ -101,7 +102,7 @@ final class ConstraintCommands {
                         : TextFormat.parse(column.type(), column.missingValue(), context.execution);
                 new RowValidator(context, table).requireCheck(check).checkRow(row);
             }
-            context.editor.put(table.withMember(check.markValidated()));
+            context.editor.put(table.withMember(check.markComplete()));
         } else {
             addConstraint(table, constraint);
         }
@@ -196,7 +197,7 @@ final class ConstraintCommands {
 
     /** Indexes or checks all rows for {@code member} in this transaction, and stores it as complete. */
     void completeMember(Table table, TableMember member) {
-        if (isComplete(member)) {
+        if (member.isComplete()) {
             return;
         }
         Table extended = table.withMember(member);
@@ -208,19 +209,7 @@ final class ConstraintCommands {
                 new RowValidator(context, extended).requireCheck(check).checkAllRows();
             case ForeignKey key -> context.support.validateForeignKey(context.getCatalog(), extended, key);
         }
-        context.editor.put(table.withMember(markComplete(member)));
-    }
-
-    static boolean isComplete(TableMember member) {
-        return member.equals(markComplete(member));
-    }
-
-    static TableMember markComplete(TableMember member) {
-        return switch (member) {
-            case Index index -> index.withState(Index.State.READABLE);
-            case CheckConstraint check -> check.markValidated();
-            case ForeignKey key -> key.markValidated();
-        };
+        context.editor.put(table.withMember(member.markComplete()));
     }
 
     void renameMember(Table table, TableMember member, String newName) {

@@ -78,12 +78,7 @@ final class DropCommands {
                     "cannot drop index %s because constraint %s on table %s requires it"
                             .formatted(index.name(), index.name(), table.name()));
         }
-        if (object instanceof Sequence sequence
-                && sequence.ownerTableOid() != 0
-                && context.getTable(sequence.ownerTableOid())
-                                .getColumn(sequence.ownerColumnId())
-                                .identity()
-                        != Column.Identity.NONE) {
+        if (object instanceof Sequence sequence && context.getCatalog().isIdentitySequence(sequence)) {
             throw new SqlException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop sequence " + sequence.name() + " because an identity column requires it");

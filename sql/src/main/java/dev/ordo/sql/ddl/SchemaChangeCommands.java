@@ -113,7 +113,7 @@ final class SchemaChangeCommands {
                 notNullColumns.add(table.getColumn(set.column()));
             } else if (action instanceof AlterTableAction.ValidateConstraint validate) {
                 TableMember member = ConstraintCommands.getConstraint(table, validate.name());
-                if (!ConstraintCommands.isComplete(member)) {
+                if (!member.isComplete()) {
                     memberOids.add(member.oid());
                 }
             }
@@ -199,7 +199,7 @@ final class SchemaChangeCommands {
         }
         Table table = context.getTable(change.tableOid());
         for (TableMember member : getMembers(change)) {
-            table = table.withMember(ConstraintCommands.markComplete(member));
+            table = table.withMember(member.markComplete());
         }
         for (int columnId : change.notNullColumnIds()) {
             table = table.withColumn(table.getColumn(columnId).withNotNull(true))

@@ -148,11 +148,7 @@ final class SequenceCommands {
     }
 
     private Sequence changeOwnerColumn(Sequence sequence, @Nullable ObjectName columnName) {
-        if (sequence.ownerTableOid() != 0
-                && context.getTable(sequence.ownerTableOid())
-                                .getColumn(sequence.ownerColumnId())
-                                .identity()
-                        != Column.Identity.NONE) {
+        if (context.getCatalog().isIdentitySequence(sequence)) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cannot change ownership of identity sequence");
         }
         if (columnName == null) {

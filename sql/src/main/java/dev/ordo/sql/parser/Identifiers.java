@@ -2,7 +2,9 @@ package dev.ordo.sql.parser;
 
 import dev.ordo.sql.ast.QualifiedName;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** PostgreSQL's rules for identifiers: reserved words, length and quoting. */
 public final class Identifiers {
@@ -37,6 +39,13 @@ public final class Identifiers {
     /** Returns whether the lower-case {@code word} must be quoted to name a table or column. */
     public static boolean isReserved(String word) {
         return RESERVED.contains(word) || FUNCTION_KEYWORDS.contains(word);
+    }
+
+    /** Returns the reserved words in alphabetical order. */
+    public static List<String> listReservedWords() {
+        return Stream.concat(RESERVED.stream(), FUNCTION_KEYWORDS.stream())
+                .sorted()
+                .toList();
     }
 
     static boolean isFunctionKeyword(String word) {

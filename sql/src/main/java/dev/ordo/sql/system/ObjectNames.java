@@ -3,7 +3,6 @@ package dev.ordo.sql.system;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Relation;
@@ -24,16 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between oids and names as one search path sees them, for regclass and the other reg types. */
 public final class ObjectNames {
+    private static final String ARRAY_INPUT_NAME = "array_in";
+
     private final Catalog catalog;
     private final List<String> searchPath;
 
     public ObjectNames(Catalog catalog, List<String> searchPath) {
         this.catalog = catalog;
         this.searchPath = searchPath;
-    }
-
-    ObjectNames(CatalogContext context) {
-        this(context.getCatalog(), context.getExpandedSearchPath());
     }
 
     /** Returns the oid of the object that {@code regType} calls {@code text}, or throws if there is none. */
@@ -65,6 +62,9 @@ public final class ObjectNames {
             return getOid(catalog.findRoutine(Parser.parseRoutineName(text), searchPath));
         }
         QualifiedName name = Parser.parseQualifiedName(text);
+        if (regType.isSameAs(Types.REGPROC) && name.name().equals(ARRAY_INPUT_NAME)) {
+            return TypeCatalogs.ARRAY_INPUT_OID;
+        }
         return switch (regType.name()) {
             case "regclass" -> findRelationOid(name);
             case "regnamespace" -> getOid(catalog.findSchema(name.name()));
@@ -105,7 +105,10 @@ public final class ObjectNames {
             case "regtype" -> type != null ? formatType(type) : null;
             case "regnamespace" -> object instanceof Schema schema ? Identifiers.quote(schema.name()) : null;
             case "regrole" -> object instanceof Role role ? Identifiers.quote(role.name()) : null;
-            case "regproc" -> object instanceof Routine routine ? format(routine) : null;
+            case "regproc" ->
+                object instanceof Routine routine
+                        ? format(routine)
+                        : oid == TypeCatalogs.ARRAY_INPUT_OID ? ARRAY_INPUT_NAME : null;
             case "regprocedure" ->
                 object instanceof Routine routine
                         ? format(routine) + "("

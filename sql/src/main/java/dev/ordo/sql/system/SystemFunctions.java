@@ -1,11 +1,272 @@
 package dev.ordo.sql.system;
 
+import static dev.ordo.sql.type.Types.BOOL;
+import static dev.ordo.sql.type.Types.INT4;
+import static dev.ordo.sql.type.Types.NAME;
+import static dev.ordo.sql.type.Types.OID;
+import static dev.ordo.sql.type.Types.REGCLASS;
+import static dev.ordo.sql.type.Types.TEXT;
+
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Comment;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.function.FunctionDefinition;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.system.FunctionList.Call;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that read the catalog. Their context is a {@link dev.ordo.sql.catalog.CatalogContext}. */
 public final class SystemFunctions {
-    public static final List<FunctionDefinition> DEFINITIONS = List.of();
+    public static final List<FunctionDefinition> DEFINITIONS = createAll();
 
     private SystemFunctions() {}
+
+    private static List<FunctionDefinition> createAll() {
+        FunctionList functions = new FunctionList();
+        addNameFunctions(functions);
+        addDefinitionFunctions(functions);
+        addCommentFunctions(functions);
+        addSetReturningFunctions(functions);
+        addAbsentFeatureFunctions(functions);
+        PrivilegeFunctions.addAll(functions);
+        return functions.toList();
+    }
+
+    private static void addNameFunctions(FunctionList functions) {
+        functions.add("current_database", List.of(), NAME, _ -> Catalog.DATABASE_NAME);
+        functions.add("current_catalog", List.of(), NAME, _ -> Catalog.DATABASE_NAME);
+        functions.add(
+                "current_schema",
+                List.of(),
+                NAME,
+                call -> listSchemas(call, false).stream().findFirst().orElse(null));
+        functions.add("current_schemas", List.of(BOOL), NAME.arrayType(), call -> listSchemas(call, call.getFlag()));
+        functions.add(
+                "pg_encoding_to_char",
+                List.of(INT4),
+                NAME,
+                call -> call.getInt(0) == SystemOids.UTF8_ENCODING ? "UTF8" : "");
+        functions.add(
+                "pg_get_userbyid",
+                List.of(OID),
+                NAME,
+                call -> call.findObject() instanceof Role role
+                        ? role.name()
+                        : "unknown (OID=" + call.getValue(0) + ")");
+        functions.add(FunctionList.create("format_type", List.of(OID, INT4), TEXT, SystemFunctions::formatType)
+                .withNullArguments());
+        functions.add(
+                "oidvectortypes",
+                List.of(Types.OIDVECTOR),
+                TEXT,
+                call -> Values.asList(call.getValue(0)).stream()
+                        .map(oid -> call.getNames().findName(Types.REGTYPE, (Long) Objects.requireNonNull(oid)))
+                        .collect(Collectors.joining(", ")));
+        functions.add("pg_get_serial_sequence", List.of(TEXT, TEXT), TEXT, SystemFunctions::findSerialSequence);
+        for (SqlType regType : List.of(
+                REGCLASS, Types.REGTYPE, Types.REGPROC, Types.REGPROCEDURE, Types.REGNAMESPACE, Types.REGROLE)) {
+            functions.add(
+                    "to_" + regType.name(),
+                    List.of(TEXT),
+                    regType,
+                    call -> call.getNames().findOid(regType, call.getText(0)));
+        }
+        for (String kind : List.of("table", "type", "function")) {
+            functions.add("pg_" + kind + "_is_visible", List.of(OID), BOOL, SystemFunctions::findVisibility);
+        }
+    }
+
+    private static List<String> listSchemas(Call call, boolean includesImplicit) {
+        List<String> searchPath = call.context().getExpandedSearchPath();
+        return call.getCatalog().getCandidateSchemas(QualifiedName.of(""), searchPath).stream()
+                .map(Schema::name)
+                .filter(name -> includesImplicit || searchPath.contains(name))
+                .toList();
+    }
+
+    private static @Nullable String formatType(Call call) {
+        if (call.arguments()[0] == null) {
+            return null;
+        }
+        SqlType type = call.getCatalog().findType(call.getInt(0));
+        if (type == null) {
+            return call.getInt(0) == 0 ? "-" : "???";
+        }
+        return call.getNames().formatType(call.arguments()[1] == null ? type : type.withModifier(call.getInt(1)));
+    }
+
+    private static @Nullable String findSerialSequence(Call call) {
+        Catalog catalog = call.getCatalog();
+        Relation table = catalog.getRelation(
+                Parser.parseQualifiedName(call.getText(0)), call.context().getExpandedSearchPath());
+        return catalog
+                .getOwnedSequences(table.oid(), table.getColumn(call.getText(1)).id())
+                .stream()
+                .map(sequence -> Identifiers.quote(catalog.getQualifiedName(sequence)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static @Nullable Boolean findVisibility(Call call) {
+        TableIndex index = call.getCatalog().findIndex(call.getInt(0));
+        if (index != null) {
+            return call.getNames().getIndexName(index).schema() == null;
+        }
+        SqlType type = call.getCatalog().findType(call.getInt(0));
+        int oid = type != null && type.isArray() ? type.elementType().oid() : call.getInt(0);
+        if (call.getCatalog().findObject(oid) instanceof SchemaObject object) {
+            return call.getNames().getShortestName(object).schema() == null;
+        }
+        return type == null ? null : true;
+    }
+
+    private static void addDefinitionFunctions(FunctionList functions) {
+        functions.addWithOptional(
+                "pg_get_expr",
+                List.of(Types.PG_NODE_TREE, OID),
+                BOOL,
+                TEXT,
+                call -> call.getFormatter().formatExpressionList(call.getText(0)));
+        functions.addWithOptional("pg_get_constraintdef", List.of(OID), BOOL, TEXT, SystemFunctions::formatConstraint);
+        functions.add("pg_get_indexdef", List.of(OID), TEXT, call -> formatIndex(call, 0));
+        functions.add("pg_get_indexdef", List.of(OID, INT4, BOOL), TEXT, call -> formatIndex(call, call.getInt(1)));
+        functions.addWithOptional("pg_get_viewdef", List.of(OID), BOOL, TEXT, call -> formatView(call, call.getInt(0)));
+        functions.addWithOptional(
+                "pg_get_viewdef",
+                List.of(TEXT),
+                BOOL,
+                TEXT,
+                call -> formatView(call, (int) call.getNames().resolveOid(REGCLASS, call.getText(0))));
+        functions.add(
+                "pg_get_functiondef",
+                List.of(OID),
+                TEXT,
+                call -> call.findObject() instanceof Routine routine
+                        ? call.getFormatter().formatRoutine(routine)
+                        : null);
+        functions.add(
+                "pg_get_function_result",
+                List.of(OID),
+                TEXT,
+                call -> call.findObject() instanceof Routine routine
+                        ? call.getFormatter().formatResult(routine)
+                        : null);
+        functions.add("pg_get_function_arguments", List.of(OID), TEXT, call -> formatArguments(call, true));
+        functions.add("pg_get_function_identity_arguments", List.of(OID), TEXT, call -> formatArguments(call, false));
+    }
+
+    private static @Nullable String formatArguments(Call call, boolean withDefaults) {
+        return call.findObject() instanceof Routine routine
+                ? call.getFormatter().formatArguments(routine, withDefaults)
+                : null;
+    }
+
+    private static @Nullable String formatView(Call call, int oid) {
+        return call.getCatalog().findObject(oid) instanceof View view
+                ? call.getFormatter().formatView(view)
+                : null;
+    }
+
+    private static @Nullable String formatConstraint(Call call) {
+        Table table = call.getCatalog().findTableOfMember(call.getInt(0));
+        TableMember member = table == null ? null : table.findMember(call.getInt(0));
+        return table == null || member == null
+                ? null
+                : call.getFormatter().formatConstraint(table, member, call.getFlag());
+    }
+
+    /** Formats the key at the one-based {@code keyNumber}, or the whole index if that is 0. */
+    private static @Nullable String formatIndex(Call call, int keyNumber) {
+        TableIndex entry = call.getCatalog().findIndex(call.getInt(0));
+        if (entry == null) {
+            return null;
+        }
+        if (keyNumber == 0) {
+            return call.getFormatter().formatIndex(entry, call.getFlag());
+        }
+        boolean exists = keyNumber > 0 && keyNumber <= entry.index().keys().size();
+        return exists
+                ? call.getFormatter()
+                        .formatKey(entry.table(), entry.index().keys().get(keyNumber - 1))
+                : "";
+    }
+
+    private static void addCommentFunctions(FunctionList functions) {
+        functions.addWithOptional("obj_description", List.of(OID), NAME, TEXT, call -> findComment(call, 0));
+        functions.add("shobj_description", List.of(OID, NAME), TEXT, call -> findComment(call, 0));
+        functions.add("col_description", List.of(OID, INT4), TEXT, call -> findComment(call, call.getInt(1)));
+    }
+
+    private static @Nullable String findComment(Call call, int columnId) {
+        Comment comment = call.getCatalog().findComment(call.getInt(0), columnId);
+        return comment == null ? null : comment.text();
+    }
+
+    private static void addSetReturningFunctions(FunctionList functions) {
+        SqlType keyword = SqlType.createRecord(
+                List.of(new SqlType.Field("word", TEXT), new SqlType.Field("catcode", Types.CHAR)));
+        functions.addSetReturning(
+                "pg_get_keywords",
+                List.of(),
+                keyword,
+                (_, _) -> Identifiers.listReservedWords().stream()
+                        .<@Nullable Object>map(word -> List.of(word, "R"))
+                        .iterator());
+        for (SqlType arrayType : List.of(Types.INT2VECTOR, Types.INT2.arrayType(), Types.OIDVECTOR, OID.arrayType())) {
+            SqlType element = SqlType.createRecord(
+                    List.of(new SqlType.Field("x", arrayType.elementType()), new SqlType.Field("n", INT4)));
+            functions.addSetReturning("_pg_expandarray", List.of(arrayType), element, (_, arguments) -> {
+                List<@Nullable Object> rows = new ArrayList<>();
+                for (Object value : Values.asList(Objects.requireNonNull(arguments[0]))) {
+                    rows.add(Arrays.asList(value, rows.size() + 1L));
+                }
+                return rows.iterator();
+            });
+        }
+        // A table that is not a partition has no ancestors.
+        functions.addSetReturning(
+                "pg_partition_ancestors",
+                List.of(REGCLASS),
+                REGCLASS,
+                (_, _) -> new ArrayList<@Nullable Object>().iterator());
+    }
+
+    /** Functions on objects that never exist, and sizes, which differ between sites and so are unknown to SQL. */
+    private static void addAbsentFeatureFunctions(FunctionList functions) {
+        Function<Call, @Nullable Object> returnNull = _ -> null;
+        for (String name : List.of(
+                "pg_get_triggerdef",
+                "pg_get_ruledef",
+                "pg_get_partkeydef",
+                "pg_get_statisticsobjdef_columns",
+                "pg_get_function_sqlbody")) {
+            functions.addWithOptional(name, List.of(OID), BOOL, TEXT, returnNull);
+        }
+        for (String name : List.of("pg_table_size", "pg_indexes_size", "pg_relation_size", "pg_total_relation_size")) {
+            functions.add(name, List.of(REGCLASS), Types.INT8, returnNull);
+        }
+        functions.add("pg_database_size", List.of(NAME), Types.INT8, returnNull);
+        functions.add("pg_relation_is_publishable", List.of(REGCLASS), BOOL, _ -> false);
+        functions.add("pg_my_temp_schema", List.of(), OID, _ -> 0);
+        functions.add("pg_is_other_temp_schema", List.of(OID), BOOL, _ -> false);
+    }
 }

@@ -1,0 +1,206 @@
+package dev.ordo.sql.system;
+
+import dev.ordo.sql.ast.DdlStatement.ParameterMode;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prints definitions as the pg_get_ functions do. Expressions keep their author's text, with the
+ * schemas that the search path makes unnecessary removed.
+ */
+final class DefinitionFormatter {
+    private final Catalog catalog;
+    private final ObjectNames names;
+    private final NameRewriter rewriter;
+
+    DefinitionFormatter(Catalog catalog, List<String> searchPath) {
+        this.catalog = catalog;
+        this.names = new ObjectNames(catalog, searchPath);
+        this.rewriter = new NameRewriter(catalog, List.of(), names::getShortestName);
+    }
+
+    static String joinIdentifiers(List<String> identifiers) {
+        return identifiers.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
+    }
+
+    static String formatKeyKind(Index index) {
+        return index.kind() == Index.Kind.PRIMARY_KEY ? "PRIMARY KEY" : "UNIQUE";
+    }
+
+    static String formatAction(ReferentialAction action) {
+        return action.name().replace('_', ' ');
+    }
+
+    /** Returns the default or generation that PostgreSQL would list for {@code column}; an identity has none. */
+    static @Nullable SourceExpression findDefault(Column column) {
+        return column.generation() != null
+                ? column.generation()
+                : column.identity() == Column.Identity.NONE ? column.defaultValue() : null;
+    }
+
+    @Nullable
+    String formatDefault(Column column) {
+        SourceExpression value = findDefault(column);
+        if (value == null) {
+            return null;
+        }
+        return value.expression() instanceof Expression.StringLiteral(String text)
+                ? Identifiers.quoteLiteral(text) + "::"
+                        + names.formatType(column.type().withoutModifier())
+                : format(value);
+    }
+
+    private String format(SourceExpression expression) {
+        return rewriter.rewriteExpression(expression).text();
+    }
+
+    /** Formats the comma-separated expressions of a pg_node_tree column. */
+    String formatExpressionList(String text) {
+        String row = format(Parser.parseExpression("ROW(" + text + ")"));
+        return row.substring("ROW(".length(), row.length() - 1);
+    }
+
+    private String formatCondition(SourceExpression condition, boolean isPretty) {
+        return isPretty ? format(condition) : "(" + format(condition) + ")";
+    }
+
+    String formatView(View view) {
+        return " " + rewriter.rewriteQuery(view.queryText()) + ";";
+    }
+
+    String formatIndex(TableIndex entry, boolean isPretty) {
+        Index index = entry.index();
+        return "CREATE %sINDEX %s ON %s USING btree (%s)%s"
+                .formatted(
+                        index.isUnique() ? "UNIQUE " : "",
+                        Identifiers.quote(index.name()),
+                        isPretty
+                                ? names.format(entry.table())
+                                : Identifiers.quote(catalog.getQualifiedName(entry.table())),
+                        index.keys().stream()
+                                .map(key -> formatKey(entry.table(), key) + formatOrder(key))
+                                .collect(Collectors.joining(", ")),
+                        index.predicate() == null ? "" : " WHERE " + formatCondition(index.predicate(), isPretty));
+    }
+
+    String formatKey(Table table, Index.Key key) {
+        SourceExpression expression = key.expression();
+        if (expression == null) {
+            return Identifiers.quote(table.getColumn(key.columnId()).name());
+        }
+        return formatCondition(expression, expression.expression() instanceof Expression.FunctionCall);
+    }
+
+    private static String formatOrder(Index.Key key) {
+        return (key.descending() ? " DESC" : "")
+                + (key.nullsFirst() == key.descending() ? "" : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+    }
+
+    String formatConstraint(Table table, TableMember member, boolean isPretty) {
+        String definition = switch (member) {
+            case Index index -> formatKeyKind(index) + " " + formatColumns(table, index.getColumnIds());
+            case CheckConstraint check -> "CHECK (" + formatCondition(check.condition(), isPretty) + ")";
+            case ForeignKey key -> formatForeignKey(table, key);
+        };
+        return member.isComplete() ? definition : definition + " NOT VALID";
+    }
+
+    private String formatForeignKey(Table table, ForeignKey key) {
+        Table referenced = catalog.getTable(key.referencedTableOid());
+        return "FOREIGN KEY " + formatColumns(table, key.columnIds())
+                + " REFERENCES " + names.format(referenced) + formatColumns(referenced, key.referencedColumnIds())
+                + (key.matchFull() ? " MATCH FULL" : "")
+                + (key.onUpdate() == ReferentialAction.NO_ACTION ? "" : " ON UPDATE " + formatAction(key.onUpdate()))
+                + (key.onDelete() == ReferentialAction.NO_ACTION ? "" : " ON DELETE " + formatAction(key.onDelete()))
+                + switch (key.deferrability()) {
+                    case NOT_DEFERRABLE -> "";
+                    case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+                    case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+                };
+    }
+
+    private static String formatColumns(Table table, List<Integer> columnIds) {
+        return "("
+                + joinIdentifiers(
+                        columnIds.stream().map(id -> table.getColumn(id).name()).toList()) + ")";
+    }
+
+    String formatArguments(Routine routine, boolean withDefaults) {
+        return routine.parameters().stream()
+                .filter(parameter -> parameter.mode() != ParameterMode.TABLE)
+                .map(parameter ->
+                        (parameter.mode() == ParameterMode.IN && !routine.isProcedure() ? "" : parameter.mode() + " ")
+                                + formatParameter(parameter)
+                                + (withDefaults && parameter.defaultValue() != null
+                                        ? " DEFAULT " + format(parameter.defaultValue())
+                                        : ""))
+                .collect(Collectors.joining(", "));
+    }
+
+    private String formatParameter(Routine.Parameter parameter) {
+        return (parameter.name() == null ? "" : Identifiers.quote(parameter.name()) + " ")
+                + names.formatType(parameter.type());
+    }
+
+    @Nullable
+    String formatResult(Routine routine) {
+        if (routine.isProcedure()) {
+            return null;
+        }
+        String columns = routine.parameters().stream()
+                .filter(parameter -> parameter.mode() == ParameterMode.TABLE)
+                .map(this::formatParameter)
+                .collect(Collectors.joining(", "));
+        if (!columns.isEmpty()) {
+            return "TABLE(" + columns + ")";
+        }
+        return (routine.returnsSet() ? "SETOF " : "")
+                + (routine.returnRelationOid() != 0
+                        ? names.format(catalog.getObject(routine.returnRelationOid(), Relation.class))
+                        : names.formatType(routine.returnType()));
+    }
+
+    String formatRoutine(Routine routine) {
+        String kind = routine.isProcedure() ? "procedure" : "function";
+        String tag = kind;
+        while (routine.body().contains("$" + tag)) {
+            tag += "x";
+        }
+        String options = (routine.volatility() == Routine.Volatility.VOLATILE ? "" : " " + routine.volatility())
+                + (routine.isStrict() ? " STRICT" : "")
+                + (routine.isSecurityDefiner() ? " SECURITY DEFINER" : "");
+        return "CREATE OR REPLACE " + kind.toUpperCase(Locale.ROOT) + " "
+                + Identifiers.quote(catalog.getQualifiedName(routine))
+                + "(" + formatArguments(routine, true) + ")\n"
+                + (routine.isProcedure() ? "" : " RETURNS " + formatResult(routine) + "\n")
+                + " LANGUAGE " + routine.language().name().toLowerCase(Locale.ROOT) + "\n"
+                + (options.isEmpty() ? "" : options + "\n")
+                + (routine.searchPath() == null
+                        ? ""
+                        : " SET search_path TO "
+                                + routine.searchPath().stream()
+                                        .map(Identifiers::quoteLiteral)
+                                        .collect(Collectors.joining(", "))
+                                + "\n")
+                + "AS $" + tag + "$" + routine.body() + "$" + tag + "$\n";
+    }
+}

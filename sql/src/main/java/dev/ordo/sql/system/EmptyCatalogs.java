@@ -1,0 +1,84 @@
+package dev.ordo.sql.system;
+
+import dev.ordo.sql.catalog.SystemRelation;
+import java.util.List;
+
+/** The catalogs of PostgreSQL features that Ordo lacks. Clients join them, and correctly find no rows. */
+final class EmptyCatalogs {
+    private EmptyCatalogs() {}
+
+    static List<SystemRelation> createAll() {
+        return List.of(
+                create(
+                        2600,
+                        "pg_aggregate",
+                        "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc"),
+                create(
+                        826,
+                        "pg_default_acl",
+                        "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem"),
+                create(
+                        3466,
+                        "pg_event_trigger",
+                        "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text"),
+                create(3079, "pg_extension", """
+                        oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text,
+                        extconfig _oid, extcondition _text"""),
+                create(
+                        1417,
+                        "pg_foreign_server",
+                        "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl _aclitem, srvoptions _text"),
+                create(3118, "pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions _text"),
+                create(2611, "pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
+                create(2616, "pg_opclass", """
+                        oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid,
+                        opcintype oid, opcdefault bool, opckeytype oid"""),
+                create(
+                        3350,
+                        "pg_partitioned_table",
+                        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector"),
+                create(3256, "pg_policy", """
+                        oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
+                        polqual pg_node_tree, polwithcheck pg_node_tree"""),
+                create(6104, "pg_publication", """
+                        oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool,
+                        pubdelete bool, pubtruncate bool, pubviaroot bool"""),
+                create(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
+                create(
+                        6106,
+                        "pg_publication_rel",
+                        "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector"),
+                create(
+                        3541,
+                        "pg_range",
+                        "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
+                create(
+                        2618,
+                        "pg_rewrite",
+                        "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool"),
+                create(2396, "pg_shdescription", "objoid oid, classoid oid, description text"),
+                create(3381, "pg_statistic_ext", """
+                        oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4,
+                        stxkeys int2vector, stxkind _char, stxexprs pg_node_tree"""),
+                create(2620, "pg_trigger", """
+                        oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char,
+                        tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool,
+                        tginitdeferred bool"""),
+                create(
+                        12_008,
+                        "pg_matviews",
+                        "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text"),
+                RelationBuilder.inInformationSchema(13_020, "triggers", _ -> List.of())
+                        .addConstants("""
+                                trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,
+                                event_object_catalog name, event_object_schema name, event_object_table name,
+                                action_statement varchar, action_timing varchar""", null)
+                        .build());
+    }
+
+    private static SystemRelation create(int oid, String name, String columns) {
+        return RelationBuilder.inPgCatalog(oid, name, _ -> List.of())
+                .addConstants(columns, null)
+                .build();
+    }
+}

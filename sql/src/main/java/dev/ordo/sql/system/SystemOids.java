@@ -1,0 +1,22 @@
+package dev.ordo.sql.system;
+
+/** PostgreSQL's oids of the built-in objects that several system relations refer to. */
+final class SystemOids {
+    static final int DATABASE = 5;
+    static final int HEAP_ACCESS_METHOD = 2;
+    static final int BTREE_ACCESS_METHOD = 403;
+    static final int DEFAULT_COLLATION = 100;
+    static final int DEFAULT_TABLESPACE = 1663;
+    static final int SQL_LANGUAGE = 14;
+    static final int PLPGSQL_LANGUAGE = 13_560;
+    static final int UTF8_ENCODING = 6;
+
+    static final int PG_TYPE = 1247;
+    static final int PG_PROC = 1255;
+    static final int PG_CLASS = 1259;
+    static final int PG_AUTHID = 1260;
+    static final int PG_CONSTRAINT = 2606;
+    static final int PG_NAMESPACE = 2615;
+
+    private SystemOids() {}
+}
