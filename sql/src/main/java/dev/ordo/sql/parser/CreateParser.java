@@ -114,7 +114,8 @@ final class CreateParser {
         tokens.expect("on");
         QualifiedName table = FromParser.parseTableName(tokens);
         if (tokens.accept("using") && !tokens.acceptAny("btree", "hash")) {
-            throw tokens.createUnsupportedError("the index method " + tokens.expectLabel());
+            throw tokens.createUnsupportedError(
+                    "the index method " + tokens.peek().text());
         }
         List<IndexElement> elements = tokens.parseParenthesizedList(this::parseIndexElement);
         new TableElementParser(parser).skipIndexClauses();
