@@ -77,6 +77,23 @@ public interface DdlSupport {
     /** Passes the rows of table to consumer, in key order. */
     void scanRows(Catalog catalog, Table table, Consumer<@Nullable Object[]> consumer);
 
+    /** As {@link #scanRows}, for up to rowCount rows. startKey and the result are as in {@link #backfillIndex}. */
+    byte @Nullable [] scanRowBatch(
+            Catalog catalog,
+            Table table,
+            byte @Nullable [] startKey,
+            int rowCount,
+            Consumer<@Nullable Object[]> consumer);
+
+    /** Returns the highest key of a row of table, or null if it is empty. */
+    byte @Nullable [] findLastRowKey(Table table);
+
+    /** Returns a consumer that checks foreignKey on the rows of table that it is given. */
+    Consumer<@Nullable Object[]> openForeignKeyChecker(Catalog catalog, Table table, ForeignKey foreignKey);
+
+    /** Returns the same services with reads that stay out of the read set. */
+    DdlSupport withUnrecordedReads();
+
     /** Returns whether table has more than rowCount rows, and reads no more than that. */
     boolean hasMoreRowsThan(Table table, int rowCount);
 

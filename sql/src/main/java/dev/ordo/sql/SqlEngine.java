@@ -1,16 +1,35 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.ForeignKeyLink;
+import dev.ordo.sql.planner.Environment;
+import dev.ordo.sql.planner.StatementPlanner;
+import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares statements and caches their plans. A site has one instance, which is thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SqlEngine {
+    private final CatalogStore catalogStore = new CatalogStore(SystemRelations.ALL);
+    private final PlanCache plans;
+
     /** Creates an engine whose statements can use siteObjects. */
-    public SqlEngine(SiteObjects siteObjects) {}
+    public SqlEngine(SiteObjects siteObjects) {
+        this.plans = new PlanCache(this, siteObjects);
+    }
+
+    Execution createExecution(KeyValueTransaction transaction, ExecutionContext context) {
+        return new Execution(plans, catalogStore, transaction, context);
+    }
+
+    PlanCache getPlans() {
+        return plans;
+    }
 
     /**
      * Prepares one statement that is not a {@code SessionStatement}. A repeated call is a cache lookup.
@@ -22,23 +41,44 @@ public final class SqlEngine {
             List<? extends @Nullable SqlType> declaredTypes,
             KeyValueTransaction transaction,
             ExecutionContext context) {
-        throw SqlException.unsupported("prepare");
+        return plans.getStatement(text, declaredTypes, createExecution(transaction, context));
     }
 
     /** Opens an inserter for columnNames of table, or for all of its columns if the list is empty. */
     public RowInserter openInserter(
             QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
-        throw SqlException.unsupported("COPY");
+        Execution execution = createExecution(transaction, context);
+        return new StatementPlanner(plans.getEnvironment(execution.getCatalog()), execution, List.of(), null)
+                .openInserter(table, columnNames, execution);
     }
 
     /**
      * Runs the pending checks of {@link ExecutionContext#getDeferredConstraints}. Call it with isCommit before a commit
      * and at the end of a replay, and without after SET CONSTRAINTS, to check those that are no longer deferred.
      */
-    public void checkDeferredConstraints(KeyValueTransaction transaction, ExecutionContext context, boolean isCommit) {}
+    public void checkDeferredConstraints(KeyValueTransaction transaction, ExecutionContext context, boolean isCommit) {
+        if (context.getDeferredConstraints().isEmpty()) {
+            return;
+        }
+        Execution execution = createExecution(transaction, context);
+        Environment environment = plans.getEnvironment(execution.getCatalog());
+        for (DeferredConstraints.Check check : context.getDeferredConstraints().getChecks()) {
+            ForeignKeyLink link = execution.getCatalog().findObject(check.tableOid()) instanceof Table table
+                    ? environment.getWriter(table).findForeignKey(check.foreignKeyOid())
+                    : null;
+            if (link != null) {
+                link.checkDeferred(check.values(), isCommit, execution);
+            }
+        }
+    }
+
+    /** Returns context with the names of the objects in the catalog of transaction, to format regclass and the like. */
+    public ValueContext createValueContext(KeyValueTransaction transaction, ExecutionContext context) {
+        return createExecution(transaction, context);
+    }
 
     /** Describes key, or the prefix of one, by the catalog of transaction. */
     public KeyDescription describeKey(byte[] key, KeyValueTransaction transaction, ExecutionContext context) {
-        throw SqlException.unsupported("describeKey");
+        return KeyDescriber.describeKey(catalogStore.load(transaction), key, context);
     }
 }

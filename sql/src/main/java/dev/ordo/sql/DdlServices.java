@@ -1,0 +1,170 @@
+package dev.ordo.sql;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.ForeignKeyLink;
+import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.planner.Environment;
+import dev.ordo.sql.planner.StatementPlanner;
+import dev.ordo.sql.planner.TableCompiler;
+import dev.ordo.sql.plpgsql.CompiledRoutine;
+import dev.ordo.sql.type.SqlType;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link DdlSupport} for one statement. */
+final class DdlServices implements DdlSupport {
+    private final SqlEngine engine;
+    private final Execution execution;
+
+    DdlServices(SqlEngine engine, Execution execution) {
+        this.engine = engine;
+        this.execution = execution;
+    }
+
+    /** Returns the environment of catalog, and makes the execution see the statement's changes so far. */
+    private Environment getEnvironment(Catalog catalog) {
+        execution.reloadCatalog();
+        return engine.getPlans().createEnvironment(catalog);
+    }
+
+    private StatementPlanner createPlanner(Catalog catalog) {
+        return new StatementPlanner(getEnvironment(catalog), execution, List.of(), null);
+    }
+
+    @Override
+    public DdlSupport withUnrecordedReads() {
+        return new DdlServices(
+                engine,
+                engine.createExecution(
+                        ForwardingTransaction.withUnrecordedReads(execution.getTransaction()), execution));
+    }
+
+    @Override
+    public RowExpression bindExpression(
+            Catalog catalog,
+            @Nullable Table table,
+            Expression expression,
+            ExpressionKind kind,
+            @Nullable SqlType targetType) {
+        return TableCompiler.bindExpression(getEnvironment(catalog), table, expression, kind, targetType, execution);
+    }
+
+    @Override
+    public QueryDescription describeQuery(Catalog catalog, Query query) {
+        return createPlanner(catalog).describeQuery(query);
+    }
+
+    @Override
+    public void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer) {
+        try (StatementResult result = createPlanner(catalog).planDml(query).execute(new Object[0], execution)) {
+            for (@Nullable Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
+                consumer.accept(row);
+            }
+        }
+    }
+
+    @Override
+    public void validateRoutine(Catalog catalog, Routine routine) {
+        execution.reloadCatalog();
+        new CompiledRoutine(routine, catalog, engine.getPlans()::plan).validate(execution);
+    }
+
+    @Override
+    public void scanRows(Catalog catalog, Table table, Consumer<@Nullable Object[]> consumer) {
+        scanRowBatch(catalog, table, null, Integer.MAX_VALUE, consumer);
+    }
+
+    @Override
+    public byte @Nullable [] scanRowBatch(
+            Catalog catalog,
+            Table table,
+            byte @Nullable [] startKey,
+            int rowCount,
+            Consumer<@Nullable Object[]> consumer) {
+        TableLayout layout = new TableLayout(table);
+        return scanEntries(table, startKey, rowCount, (key, value) -> consumer.accept(layout.decodeRow(key, value)));
+    }
+
+    /** Passes up to rowCount stored rows to consumer, and returns the key to continue at, or null after the last. */
+    private byte @Nullable [] scanEntries(
+            Table table, byte @Nullable [] startKey, int rowCount, BiConsumer<byte[], byte[]> consumer) {
+        byte[] prefix = TableLayout.encodePrefix(table.storageId());
+        try (KeyValueCursor cursor = execution
+                .getTransaction()
+                .scan(startKey == null ? prefix : startKey, KeyCodec.getPrefixEnd(prefix), false)) {
+            for (int i = 0; cursor.next(); i++) {
+                if (i == rowCount) {
+                    return cursor.getKey();
+                }
+                execution.chargeRows(1);
+                consumer.accept(cursor.getKey(), cursor.getValue());
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public byte @Nullable [] findLastRowKey(Table table) {
+        byte[] prefix = TableLayout.encodePrefix(table.storageId());
+        try (KeyValueCursor cursor = execution.getTransaction().scan(prefix, KeyCodec.getPrefixEnd(prefix), true)) {
+            return cursor.next() ? cursor.getKey() : null;
+        }
+    }
+
+    @Override
+    public boolean hasMoreRowsThan(Table table, int rowCount) {
+        return scanEntries(table, null, rowCount, (_, _) -> {}) != null;
+    }
+
+    @Override
+    public Consumer<@Nullable Object[]> openRowWriter(Catalog catalog, Table table) {
+        TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table, false);
+        return row -> writer.insertRow(writer.completeRow(row.clone(), execution));
+    }
+
+    @Override
+    public byte @Nullable [] backfillIndex(
+            Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount) {
+        List<Index> indexes = Stream.concat(table.indexes().stream().filter(table::isClustered), Stream.of(index))
+                .toList();
+        TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table.withIndexes(indexes), false);
+        return scanEntries(
+                table,
+                startKey,
+                rowCount,
+                (key, value) -> writer.backfillEntry(writer.getIndexes().getLast(), key, value, execution));
+    }
+
+    @Override
+    public Consumer<@Nullable Object[]> openForeignKeyChecker(Catalog catalog, Table table, ForeignKey foreignKey) {
+        Table parent = foreignKey.referencedTableOid() == table.oid()
+                ? table
+                : catalog.getTable(foreignKey.referencedTableOid());
+        ForeignKeyLink link = new ForeignKeyLink(catalog, foreignKey, table, parent);
+        return row -> link.validateRow(row, execution);
+    }
+
+    @Override
+    public void validateForeignKey(Catalog catalog, Table table, ForeignKey foreignKey) {
+        scanRows(catalog, table, openForeignKeyChecker(catalog, table, foreignKey));
+    }
+
+    @Override
+    public void deleteStorage(int storageId) {
+        byte[] prefix = TableLayout.encodePrefix(storageId);
+        execution.getTransaction().deleteRange(prefix, KeyCodec.getPrefixEnd(prefix));
+    }
+}

@@ -1,0 +1,212 @@
+package dev.ordo.sql;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.StatefulFunctions;
+import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.executor.StatementRunner;
+import dev.ordo.sql.function.FunctionRegistry;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.planner.Environment;
+import dev.ordo.sql.planner.StatementPlanner;
+import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.plpgsql.CompiledRoutine;
+import dev.ordo.sql.system.SystemFunctions;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans statements, and keeps the plans of the most recently used versions of the catalog. */
+final class PlanCache implements StatementRunner {
+    private static final int MAX_CATALOG_COUNT = 4;
+
+    /** The bound on the cached plans of one catalog, in characters of text; a plan takes about 30 bytes for each. */
+    private static final int MAX_WEIGHT = 2 << 20;
+
+    private static final int WEIGHT_PER_STATEMENT = 200;
+
+    /** Longer statements are rarely repeated, so they are not cached. */
+    private static final int MAX_CACHED_LENGTH = 64 << 10;
+
+    private record Key(String text, List<? extends @Nullable SqlType> types, String roleName, List<String> searchPath) {
+        @Override
+        public int hashCode() {
+            return text.hashCode() * 31 + roleName.hashCode() + searchPath.hashCode();
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key
+                    && text.equals(key.text)
+                    && types.equals(key.types)
+                    && roleName.equals(key.roleName)
+                    && searchPath.equals(key.searchPath);
+        }
+    }
+
+    private record Generation(
+            Environment environment, Cache<Key, CachedStatement> statements, Map<Integer, CompiledRoutine> routines) {}
+
+    private final SqlEngine engine;
+    private final SiteObjects siteObjects;
+    private final FunctionRegistry functions;
+
+    /** Most recently created first. */
+    private volatile List<Generation> generations = List.of();
+
+    PlanCache(SqlEngine engine, SiteObjects siteObjects) {
+        this.engine = engine;
+        this.siteObjects = siteObjects;
+        this.functions = FunctionRegistry.getBuiltin()
+                .extend(StatefulFunctions.createDefinitions(siteObjects.functions()))
+                .extend(SystemFunctions.DEFINITIONS);
+    }
+
+    Environment getEnvironment(Catalog catalog) {
+        return getGeneration(catalog).environment;
+    }
+
+    /** Creates an environment that is not cached, for a catalog in the middle of a DDL statement. */
+    Environment createEnvironment(Catalog catalog) {
+        return new Environment(catalog, functions, siteObjects);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private Generation getGeneration(Catalog catalog) {
+        List<Generation> known = generations;
+        for (int i = 0; i < known.size(); i++) {
+            if (known.get(i).environment.getCatalog() == catalog) {
+                return known.get(i);
+            }
+        }
+        Generation generation = new Generation(
+                createEnvironment(catalog),
+                Caffeine.newBuilder()
+                        .executor(Runnable::run)
+                        .maximumWeight(MAX_WEIGHT)
+                        .<Key, CachedStatement>weigher((key, _) -> key.text.length() + WEIGHT_PER_STATEMENT)
+                        .build(),
+                new ConcurrentHashMap<>());
+        // Of two threads that race here, one loses its cached plans and nothing else.
+        generations = Stream.concat(Stream.of(generation), known.stream())
+                .limit(MAX_CATALOG_COUNT)
+                .toList();
+        return generation;
+    }
+
+    CachedStatement getStatement(String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
+        Generation generation = getGeneration(execution.getCatalog());
+        CachedStatement statement = generation.statements.getIfPresent(
+                new Key(text, declaredTypes, execution.getRoleName(), execution.getSearchPath()));
+        if (statement == null) {
+            statement = createStatement(text, declaredTypes, execution);
+            if (!statement.isDdl() && text.length() <= MAX_CACHED_LENGTH) {
+                generation.statements.put(
+                        new Key(
+                                text,
+                                new ArrayList<>(declaredTypes),
+                                execution.getRoleName(),
+                                execution.getSearchPath()),
+                        statement);
+            }
+        }
+        return statement;
+    }
+
+    private CachedStatement createStatement(
+            String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
+        ParsedStatement parsed = Parser.parseStatement(text);
+        if (parsed.parameterCount() > 0xFFFF) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
+        }
+        List<SqlType> types = new ArrayList<>();
+        for (int i = 0; i < Math.max(parsed.parameterCount(), declaredTypes.size()); i++) {
+            SqlType declared = i < declaredTypes.size() ? declaredTypes.get(i) : null;
+            // The labels of an enum may have changed since the type was declared.
+            types.add(
+                    declared == null
+                            ? Types.UNKNOWN
+                            : Objects.requireNonNullElse(execution.getCatalog().findType(declared.oid()), declared));
+        }
+        if (types.contains(Types.UNKNOWN)) {
+            // The plan is made from the inferred types, so that it is the same when they are declared.
+            StatementPlanner planner = createPlanner(types, null, execution);
+            plan(parsed.statement(), planner);
+            types = planner.getParameterTypes().stream()
+                    .map(type -> type.isUnknown() ? Types.TEXT : type)
+                    .toList();
+        }
+        return new CachedStatement(
+                engine,
+                text,
+                parsed.statement(),
+                List.copyOf(types),
+                plan(parsed.statement(), types, null, execution),
+                execution);
+    }
+
+    private StatementPlanner createPlanner(
+            List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
+        return new StatementPlanner(getEnvironment(execution.getCatalog()), execution, parameterTypes, variables);
+    }
+
+    /** Plans statement without caching it. */
+    StatementPlan plan(
+            Statement statement, List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
+        return plan(statement, createPlanner(parameterTypes, variables, execution));
+    }
+
+    private StatementPlan plan(Statement statement, StatementPlanner planner) {
+        return switch (statement) {
+            case DmlStatement dml -> planner.planDml(dml);
+            case Statement.Call call -> planner.planCall(call);
+            case Statement.Explain explain ->
+                new UtilityPlans.Explain(planner.planDml(explain.statement()), explain.analyze());
+            case Statement.Do block -> new UtilityPlans.Do(block.body(), this);
+            case DdlStatement ddl -> new UtilityPlans.Ddl(ddl, engine);
+            case SessionStatement _ ->
+                throw SqlException.unsupported("a transaction or session command in this context");
+        };
+    }
+
+    @Override
+    public StatementPlan getPlan(String text, List<SqlType> parameterTypes, Execution execution) {
+        StatementPlan plan = getStatement(text, parameterTypes, execution).findValidPlan(execution);
+        // A session with another catalog or role may have replaced the plan of the cached statement.
+        return plan != null
+                ? plan
+                : requireNonNull(
+                        createStatement(text, parameterTypes, execution).findValidPlan(execution));
+    }
+
+    @Override
+    public @Nullable Object callRoutine(
+            Routine routine, SqlType resultType, @Nullable Object[] arguments, Execution execution) {
+        Catalog catalog = execution.getCatalog();
+        // The calling statement may have replaced or dropped the routine since it was planned.
+        CompiledRoutine compiled = routine.equals(catalog.findObject(routine.oid()))
+                ? getGeneration(catalog)
+                        .routines
+                        .computeIfAbsent(routine.oid(), _ -> new CompiledRoutine(routine, catalog, this::plan))
+                : new CompiledRoutine(routine, catalog, this::plan);
+        return compiled.call(resultType, arguments, execution);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.ordo.sql;
+
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ddl.DdlExecutor;
+import dev.ordo.sql.executor.CompletedResult;
+import dev.ordo.sql.executor.DmlPlan;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.plpgsql.CompiledRoutine;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The plans of the statements that have no operators of their own. */
+final class UtilityPlans {
+    private UtilityPlans() {}
+
+    /** A statement that may write and has no result set. */
+    interface Command extends StatementPlan {
+        @Override
+        default @Nullable List<ResultColumn> getColumns() {
+            return null;
+        }
+
+        @Override
+        default boolean isReadOnly() {
+            return false;
+        }
+    }
+
+    record Ddl(DdlStatement statement, SqlEngine engine) implements Command {
+        @Override
+        public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            execution.checkWriteAllowed("DDL");
+            String tag = DdlExecutor.execute(
+                    statement,
+                    execution.getCatalog(),
+                    execution.getTransaction(),
+                    execution,
+                    new DdlServices(engine, execution));
+            execution.reloadCatalog();
+            return new CompletedResult(tag);
+        }
+    }
+
+    record Do(String body, PlanCache plans) implements Command {
+        @Override
+        public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            CompiledRoutine.runBlock(body, plans::plan, execution);
+            return new CompletedResult("DO");
+        }
+    }
+
+    record Explain(DmlPlan plan, boolean isAnalyze) implements StatementPlan {
+        @Override
+        public List<ResultColumn> getColumns() {
+            return List.of(new ResultColumn("QUERY PLAN", Types.TEXT));
+        }
+
+        @Override
+        public boolean isReadOnly() {
+            return !isAnalyze || plan.isReadOnly();
+        }
+
+        @Override
+        public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            List<String> lines = plan.describe();
+            if (isAnalyze) {
+                long startMicros = execution.getClockTimestamp();
+                try (StatementResult result = plan.execute(parameters, execution)) {
+                    while (result.nextRow() != null) {
+                        execution.chargeRows(1);
+                    }
+                    lines.add("Rows: " + result.getRowCount());
+                }
+                lines.add(String.format(
+                        Locale.ROOT,
+                        "Execution Time: %.3f ms",
+                        (execution.getClockTimestamp() - startMicros) / 1000.0));
+            }
+            List<@Nullable Object[]> rows = new ArrayList<>();
+            lines.forEach(line -> rows.add(new @Nullable Object[] {line}));
+            return new CompletedResult("EXPLAIN", rows.size(), rows);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.function.FunctionBody;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A call of an aggregate function, whose result goes to slot. */
+public record AggregateCall(
+        ResolvedFunction function,
+        List<Scalar> arguments,
+        boolean isDistinct,
+        List<Ordering> order,
+        @Nullable Scalar filter,
+        int slot) {
+    /** Returns whether other computes the same value. */
+    public boolean isEquivalent(AggregateCall other) {
+        return function.definition().equals(other.function.definition())
+                && function.argumentTypes().equals(other.function.argumentTypes())
+                && arguments.equals(other.arguments)
+                && isDistinct == other.isDistinct
+                && order.equals(other.order)
+                && Objects.equals(filter, other.filter);
+    }
+
+    /** Returns every expression that the call evaluates. */
+    public List<Scalar> getExpressions() {
+        List<Scalar> expressions = new ArrayList<>(arguments);
+        order.forEach(key -> expressions.add(key.expression()));
+        if (filter != null) {
+            expressions.add(filter);
+        }
+        return expressions;
+    }
+
+    /** The state of the call for one group. */
+    final class State {
+        private final FunctionBody.Accumulator accumulator =
+                ((FunctionBody.Aggregate) function.body()).createAccumulator();
+        private final @Nullable Object[] values = new Object[arguments.size()];
+
+        /** With DISTINCT or ORDER BY: the arguments and sort keys of the rows, which are aggregated at the end. */
+        private final @Nullable Map<Object, @Nullable Object[]> heldRows =
+                isDistinct || !order.isEmpty() ? new LinkedHashMap<>() : null;
+
+        /** Whether the accumulator keeps its arguments, as array_agg and string_agg do. */
+        private final boolean isGrowing = function.definition().name().endsWith("_agg");
+
+        void addRow(Frame frame, MemoryAccount memory) {
+            if (filter != null && !filter.isTrue(frame)) {
+                return;
+            }
+            for (int i = 0; i < values.length; i++) {
+                values[i] = arguments.get(i).evaluate(frame);
+            }
+            if (heldRows == null) {
+                accumulator.add(frame.execution, values);
+                if (isGrowing) {
+                    memory.addValue(values[0]);
+                }
+                return;
+            }
+            Object key = isDistinct
+                    ? HashKey.create(function.argumentTypes().toArray(new SqlType[0]), values)
+                    : (Object) heldRows.size();
+            heldRows.computeIfAbsent(key, _ -> memory.addRow(Ordering.appendKeys(values, order, frame)));
+        }
+
+        @Nullable
+        Object getResult(Frame frame) {
+            if (heldRows != null) {
+                List<@Nullable Object[]> rows = new ArrayList<>(heldRows.values());
+                if (!order.isEmpty()) {
+                    rows.sort(Ordering.createComparator(order, values.length));
+                } else if (isGrowing) {
+                    // PostgreSQL removes duplicates by sorting, and applications rely on the resulting order.
+                    rows.sort(Ordering.createComparator(
+                            arguments.stream()
+                                    .map(argument -> new Ordering(argument, false, false))
+                                    .toList(),
+                            0));
+                }
+                rows.forEach(row -> accumulator.add(frame.execution, Arrays.copyOf(row, values.length)));
+            }
+            return accumulator.getResult(frame.execution);
+        }
+    }
+}

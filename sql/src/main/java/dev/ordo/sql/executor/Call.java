@@ -1,0 +1,72 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.function.FunctionBody;
+import dev.ordo.sql.function.FunctionContext;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.function.Volatility;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call of a scalar function or of an operator. */
+public final class Call extends Scalar {
+    private final ResolvedFunction function;
+    private final FunctionBody.Scalar body;
+    private final FunctionBody.@Nullable Binary binaryBody;
+    private final boolean isStrict;
+
+    public Call(ResolvedFunction function, List<Scalar> arguments) {
+        super(
+                function.returnType(),
+                List.of(function.definition().name(), function.definition().parameterTypes(), getSchemaOid(function)),
+                function.definition().volatility() == Volatility.VOLATILE,
+                arguments);
+        this.function = function;
+        this.body = (FunctionBody.Scalar) function.body();
+        this.isStrict = function.definition().isStrict();
+        this.binaryBody = body instanceof FunctionBody.Binary binary && isStrict ? binary : null;
+    }
+
+    private static int getSchemaOid(ResolvedFunction function) {
+        return function.body() instanceof RoutineBody routineBody
+                ? routineBody.routine().schemaOid()
+                : 0;
+    }
+
+    public ResolvedFunction getFunction() {
+        return function;
+    }
+
+    public String getName() {
+        return function.definition().name();
+    }
+
+    @Override
+    public @Nullable Object evaluate(Frame frame) {
+        if (binaryBody != null) {
+            Object left = operands[0].evaluate(frame);
+            Object right = operands[1].evaluate(frame);
+            return left == null || right == null ? null : binaryBody.applyBinary(frame.execution, left, right);
+        }
+        return apply(frame.execution, frame.evaluateAll(operands));
+    }
+
+    /** Calls the function on arguments. */
+    public @Nullable Object apply(FunctionContext context, @Nullable Object[] arguments) {
+        return isStrict && hasNull(arguments) ? null : body.apply(context, arguments);
+    }
+
+    static boolean hasNull(@Nullable Object[] values) {
+        for (Object value : values) {
+            if (value == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public String toString() {
+        return formatNode(
+                getName(), operands.length == 2 && !Character.isLetter(getName().charAt(0)));
+    }
+}

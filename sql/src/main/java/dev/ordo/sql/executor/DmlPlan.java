@@ -1,0 +1,180 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.StatementResult;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The plan of a query, INSERT, UPDATE or DELETE.
+ *
+ * @param outputs the expressions of a result row
+ * @param columns null if the statement has no result set
+ * @param tagPrefix the command tag without the row count
+ * @param depth the nesting of its expressions and operators
+ */
+public record DmlPlan(
+        Operator root,
+        Scalar[] outputs,
+        @Nullable List<ResultColumn> columns,
+        String tagPrefix,
+        Effect effect,
+        boolean isModifying,
+        int slotCount,
+        int depth,
+        List<Subquery> subqueries)
+        implements StatementPlan {
+    /** How a statement affects the transaction. */
+    public enum Effect {
+        /** It only reads. */
+        NONE,
+        /** It may write, and reads no table afterwards. */
+        WRITE,
+        /** It may write, and then read a table or revisit a row: it needs a {@link StatementSnapshot}. */
+        INTERLEAVED_WRITE
+    }
+
+    @Override
+    public @Nullable List<ResultColumn> getColumns() {
+        return columns;
+    }
+
+    @Override
+    public boolean isReadOnly() {
+        return effect == Effect.NONE;
+    }
+
+    /** Returns whether the statement is {@code SELECT expression} and nothing else. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isSimpleExpression() {
+        return root == Operators.ValuesScan.SINGLE_ROW && outputs.length == 1 && subqueries.isEmpty() && !isModifying;
+    }
+
+    /** Evaluates a plan that {@link #isSimpleExpression}. */
+    public @Nullable Object evaluateExpression(@Nullable Object[] parameters, Execution execution) {
+        execution.chargeDepth(depth);
+        try {
+            return outputs[0].evaluate(
+                    new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
+        } finally {
+            execution.releaseDepth(depth);
+        }
+    }
+
+    @Override
+    public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+        execution.chargeDepth(depth);
+        if (effect == Effect.NONE) {
+            return new QueryResult(new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
+        }
+        if (isModifying) {
+            execution.checkWriteAllowed("INSERT, UPDATE or DELETE");
+        }
+        Deque<ForeignKeyLink.Event> outerEvents = execution.foreignKeyEvents;
+        execution.foreignKeyEvents = null;
+        try {
+            List<@Nullable Object[]> rows = columns == null ? List.of() : new ArrayList<>();
+            long rowCount = runToCompletion(parameters, execution, columns == null ? null : rows);
+            ForeignKeyLink.processEvents(execution);
+            return new CompletedResult(tagPrefix, rowCount, rows);
+        } finally {
+            execution.foreignKeyEvents = outerEvents;
+        }
+    }
+
+    /** Runs the statement and returns its row count, but leaves its foreign key events to the caller. */
+    long countRows(@Nullable Object[] parameters, Execution execution) {
+        execution.chargeDepth(depth);
+        return runToCompletion(parameters, execution, null);
+    }
+
+    private long runToCompletion(
+            @Nullable Object[] parameters, Execution execution, @Nullable List<@Nullable Object[]> rows) {
+        KeyValueTransaction transaction = execution.getTransaction();
+        KeyValueTransaction reader = transaction;
+        if (effect == Effect.INTERLEAVED_WRITE) {
+            StatementSnapshot snapshot = new StatementSnapshot(transaction);
+            execution.setTransaction(snapshot.getWriter());
+            reader = snapshot;
+        }
+        Frame frame = new Frame(execution, reader, parameters, new Object[slotCount]);
+        long rowCount = 0;
+        try (Cursor cursor = root.open(frame)) {
+            while (cursor.next()) {
+                rowCount++;
+                if (rows != null) {
+                    rows.add(new MemoryAccount(execution).addRow(frame.evaluateAll(outputs)));
+                }
+            }
+        } finally {
+            execution.setTransaction(transaction);
+        }
+        return rowCount;
+    }
+
+    /** Returns the lines of EXPLAIN. */
+    public List<String> describe() {
+        List<String> lines = new ArrayList<>();
+        describeOperator(root, "", lines);
+        for (Subquery subquery : subqueries) {
+            lines.add("  " + subquery);
+            describeOperator(subquery.getInput(), "    ", lines);
+        }
+        return lines;
+    }
+
+    private static void describeOperator(Operator operator, String indent, List<String> lines) {
+        String description = operator.describe();
+        String inputIndent = indent;
+        if (!description.isEmpty()) {
+            String marker = indent.isEmpty() ? "" : "->  ";
+            inputIndent = indent + " ".repeat(marker.length() + 2);
+            (indent + marker + description.replace("\n", "\n" + inputIndent))
+                    .lines()
+                    .forEach(lines::add);
+        }
+        for (Operator input : operator.getInputs()) {
+            describeOperator(input, inputIndent, lines);
+        }
+    }
+
+    private final class QueryResult implements StatementResult {
+        private final Frame frame;
+        private Cursor cursor;
+        private long rowCount;
+
+        QueryResult(Frame frame) {
+            this.frame = frame;
+            this.cursor = root.open(frame);
+        }
+
+        @Override
+        public @Nullable Object @Nullable [] nextRow() {
+            if (!cursor.next()) {
+                close();
+                return null;
+            }
+            rowCount++;
+            return frame.evaluateAll(outputs);
+        }
+
+        @Override
+        public long getRowCount() {
+            return rowCount;
+        }
+
+        @Override
+        public String getCommandTag() {
+            return tagPrefix + rowCount;
+        }
+
+        @Override
+        public void close() {
+            cursor.close();
+            cursor = Cursor.EMPTY;
+        }
+    }
+}

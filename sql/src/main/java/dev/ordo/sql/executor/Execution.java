@@ -1,0 +1,261 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogContext;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.SqlType;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state that a top-level statement shares with the functions and statements that it invokes. */
+public final class Execution implements CatalogContext, ExecutionContext {
+    /** The most memory that the sorts, hash tables and held results of a statement may use, by estimate. */
+    public static final long MAX_MEMORY_BYTES = 256L << 20;
+
+    /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
+    public static final int MAX_DEPTH = 1000;
+
+    private static final int WORK_UNITS_PER_ROW = 256;
+
+    private final StatementRunner runner;
+    private final CatalogStore catalogStore;
+    private final ExecutionContext context;
+    private KeyValueTransaction transaction;
+    private Catalog catalog;
+    private String roleName;
+    private List<String> searchPath;
+    private boolean isWriteAllowed = true;
+    private int depth;
+    private long memoryBytes;
+    private @Nullable AccessControl accessControl;
+
+    /** The foreign key work that the innermost running statement does when it ends. */
+    @Nullable
+    Deque<ForeignKeyLink.Event> foreignKeyEvents;
+
+    public Execution(
+            StatementRunner runner,
+            CatalogStore catalogStore,
+            KeyValueTransaction transaction,
+            ExecutionContext context) {
+        this.runner = runner;
+        this.catalogStore = catalogStore;
+        this.transaction = transaction;
+        this.context = context;
+        this.catalog = catalogStore.load(transaction);
+        this.roleName = context.getRoleName();
+        this.searchPath = context.getSearchPath();
+    }
+
+    public StatementRunner getRunner() {
+        return runner;
+    }
+
+    public KeyValueTransaction getTransaction() {
+        return transaction;
+    }
+
+    void setTransaction(KeyValueTransaction newTransaction) {
+        transaction = newTransaction;
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    /** Reads the catalog again after the statement may have changed it. */
+    public void reloadCatalog() {
+        catalog = catalogStore.load(transaction);
+        accessControl = null;
+    }
+
+    @Override
+    public String getRoleName() {
+        return roleName;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return searchPath;
+    }
+
+    @Override
+    public List<String> getExpandedSearchPath() {
+        return Catalog.expandSearchPath(searchPath, roleName);
+    }
+
+    /** Returns the privileges of the current role. */
+    public AccessControl getAccessControl() {
+        if (accessControl == null || !accessControl.getRole().name().equals(roleName)) {
+            accessControl = new AccessControl(catalog, catalog.getRole(roleName));
+        }
+        return accessControl;
+    }
+
+    /** Runs action as another role and with another search path, and forbids it to write unless allowWrites. */
+    public <T extends @Nullable Object> T runAs(
+            String newRoleName, List<String> newSearchPath, boolean allowWrites, Supplier<T> action) {
+        String outerRoleName = roleName;
+        List<String> outerSearchPath = searchPath;
+        boolean wasWriteAllowed = isWriteAllowed;
+        roleName = newRoleName;
+        searchPath = newSearchPath;
+        isWriteAllowed &= allowWrites;
+        try {
+            return action.get();
+        } finally {
+            roleName = outerRoleName;
+            searchPath = outerSearchPath;
+            isWriteAllowed = wasWriteAllowed;
+        }
+    }
+
+    /** Raises 0A000 inside a function that is not volatile or that a constraint calls. */
+    public void checkWriteAllowed(String commandName) {
+        if (!isWriteAllowed) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    commandName + " is not allowed in a non-volatile function or a constraint");
+        }
+    }
+
+    /** Runs action levelCount levels deeper, and afterwards releases the depth and memory that it charged. */
+    public <T extends @Nullable Object> T runNested(int levelCount, Supplier<T> action) {
+        int outerDepth = depth;
+        long outerMemoryBytes = memoryBytes;
+        try {
+            chargeDepth(levelCount);
+            return action.get();
+        } finally {
+            depth = outerDepth;
+            memoryBytes = outerMemoryBytes;
+        }
+    }
+
+    void chargeDepth(int levelCount) {
+        if (depth + levelCount > MAX_DEPTH) {
+            throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+                    .withDetail("Nested calls and their plans exceed maxDepth=" + MAX_DEPTH + " levels.");
+        }
+        depth += levelCount;
+    }
+
+    void releaseDepth(int levelCount) {
+        depth -= levelCount;
+    }
+
+    @Override
+    public void chargeRows(int rowCount) {
+        context.chargeRows(rowCount);
+    }
+
+    void chargeMemory(long byteCount) {
+        memoryBytes += byteCount;
+        if (byteCount > 0) {
+            checkMemory(memoryBytes);
+        }
+    }
+
+    static void checkMemory(long byteCount) {
+        if (byteCount > MAX_MEMORY_BYTES) {
+            throw new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "statement needs more memory than maxMemoryBytes=" + MAX_MEMORY_BYTES)
+                    .withHint("Add an index for the join or the order, or process fewer rows in one statement.");
+        }
+    }
+
+    @Override
+    public void chargeWork(long units) {
+        if (units >= WORK_UNITS_PER_ROW) {
+            context.chargeRows((int) Math.min(units / WORK_UNITS_PER_ROW, Integer.MAX_VALUE));
+        }
+    }
+
+    @Override
+    public long resolveObjectOid(SqlType type, String name) {
+        return new ObjectNames(catalog, getExpandedSearchPath()).resolveOid(type, name);
+    }
+
+    @Override
+    public @Nullable String findObjectName(SqlType type, long oid) {
+        return new ObjectNames(catalog, getExpandedSearchPath()).findName(type, oid);
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return context.getTimeZone();
+    }
+
+    @Override
+    public long getTransactionTimestamp() {
+        return context.getTransactionTimestamp();
+    }
+
+    @Override
+    public long getStatementTimestamp() {
+        return context.getStatementTimestamp();
+    }
+
+    @Override
+    public long getClockTimestamp() {
+        return context.getClockTimestamp();
+    }
+
+    @Override
+    public long nextRandomLong() {
+        return context.nextRandomLong();
+    }
+
+    @Override
+    public long nextRowId() {
+        return context.nextRowId();
+    }
+
+    @Override
+    public long nextSequenceValue(Sequence sequence) {
+        return context.nextSequenceValue(sequence);
+    }
+
+    @Override
+    public long getCurrentSequenceValue(@Nullable Sequence sequence) {
+        return context.getCurrentSequenceValue(sequence);
+    }
+
+    @Override
+    public void setCurrentSequenceValue(Sequence sequence, long value) {
+        context.setCurrentSequenceValue(sequence, value);
+    }
+
+    @Override
+    public void sendNotice(String severity, SqlException notice) {
+        context.sendNotice(severity, notice);
+    }
+
+    @Override
+    public DeferredConstraints getDeferredConstraints() {
+        return context.getDeferredConstraints();
+    }
+
+    @Override
+    public List<@Nullable Object[]> readSiteRelation(String name) {
+        return context.readSiteRelation(name);
+    }
+
+    @Override
+    public @Nullable Object callSiteFunction(String name, Object[] arguments) {
+        return context.callSiteFunction(name, arguments);
+    }
+}

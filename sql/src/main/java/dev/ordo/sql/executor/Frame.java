@@ -1,0 +1,95 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.KeyValueTransaction;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable state of one execution of one plan. */
+public final class Frame {
+    private static final @Nullable Object[] EMPTY = {};
+
+    final Execution execution;
+    final @Nullable Object[] parameters;
+    final @Nullable Object[] slots;
+
+    /** The view that the plan's table scans read. */
+    final KeyValueTransaction reader;
+
+    private @Nullable Object[] states = EMPTY;
+
+    Frame(Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
+        this.execution = execution;
+        this.reader = reader;
+        this.parameters = parameters;
+        this.slots = slots;
+    }
+
+    /** Creates a frame for expressions whose slots are the columns of row. */
+    public static Frame forRow(Execution execution, @Nullable Object[] row) {
+        return new Frame(execution, execution.getTransaction(), EMPTY, row);
+    }
+
+    /** Returns what a plan node stored under stateIndex, or null. */
+    @Nullable
+    Object getState(int stateIndex) {
+        return stateIndex < states.length ? states[stateIndex] : null;
+    }
+
+    void setState(int stateIndex, @Nullable Object state) {
+        if (stateIndex >= states.length) {
+            states = Arrays.copyOf(states, stateIndex * 2 + 4);
+        }
+        states[stateIndex] = state;
+    }
+
+    @Nullable
+    Object[] saveSlots(int[] indexes) {
+        @Nullable Object[] values = new Object[indexes.length];
+        for (int i = 0; i < indexes.length; i++) {
+            values[i] = slots[indexes[i]];
+        }
+        return values;
+    }
+
+    /** Sets the slots at indexes to the leading values. */
+    void restoreSlots(int[] indexes, @Nullable Object[] values) {
+        for (int i = 0; i < indexes.length; i++) {
+            slots[indexes[i]] = values[i];
+        }
+    }
+
+    void clearSlots(int[] indexes) {
+        for (int index : indexes) {
+            slots[index] = null;
+        }
+    }
+
+    /** Returns whether the slots at indexes still hold values, so that a result computed from them is valid. */
+    boolean hasSlotValues(int[] indexes, @Nullable Object[] values) {
+        for (int i = 0; i < indexes.length; i++) {
+            if (!Objects.equals(slots[indexes[i]], values[i])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Nullable
+    Object[] evaluateAll(Scalar[] expressions) {
+        @Nullable Object[] values = new Object[expressions.length];
+        for (int i = 0; i < expressions.length; i++) {
+            values[i] = expressions[i].evaluate(this);
+        }
+        return values;
+    }
+
+    boolean areAllTrue(Scalar[] conditions) {
+        for (Scalar condition : conditions) {
+            if (!condition.isTrue(this)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

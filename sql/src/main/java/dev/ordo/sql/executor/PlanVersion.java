@@ -1,0 +1,18 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.catalog.Catalog;
+import java.util.List;
+
+/** A plan with everything that it was made for. */
+public record PlanVersion(StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath) {
+    public PlanVersion(StatementPlan plan, Execution execution) {
+        this(plan, execution.getCatalog(), execution.getRoleName(), execution.getSearchPath());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isValidFor(Execution execution) {
+        return catalog == execution.getCatalog()
+                && roleName.equals(execution.getRoleName())
+                && searchPath.equals(execution.getSearchPath());
+    }
+}

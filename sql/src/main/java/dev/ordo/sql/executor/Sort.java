@@ -1,0 +1,51 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stable sort in memory. Without keys it only reads all of input before it returns a row.
+ *
+ * @param limit with offset, bounds the rows that the consumer pulls, so that the others need not be kept
+ */
+public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limit, Scalar offset)
+        implements Operator.Unary {
+    /** The limit or offset of a sort that has none. */
+    public static final Scalar UNBOUNDED = new Scalar.Constant(Types.INT8, null);
+
+    @Override
+    public Cursor open(Frame frame) {
+        long keptCount = Math.min(Operators.Limit.evaluateLimit(limit, frame), Integer.MAX_VALUE)
+                + Math.min(Operators.Limit.evaluateOffset(offset, frame), Integer.MAX_VALUE);
+        Comparator<@Nullable Object[]> order = Ordering.createComparator(keys, slots.length);
+        MemoryAccount memory = new MemoryAccount(frame.execution);
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        @Nullable Object[] lastKeptRow = null;
+        try (Cursor source = input.open(frame)) {
+            while (source.next()) {
+                @Nullable Object[] row = Ordering.appendKeys(frame.saveSlots(slots), keys, frame);
+                if (lastKeptRow != null && order.compare(row, lastKeptRow) >= 0) {
+                    continue;
+                }
+                rows.add(memory.addRow(row));
+                if (rows.size() > 2 * keptCount + 64) {
+                    rows.sort(order);
+                    rows.subList((int) keptCount + 1, rows.size()).clear();
+                    lastKeptRow = rows.getLast();
+                    memory.release();
+                    rows.forEach(memory::addRow);
+                }
+            }
+        }
+        rows.sort(order);
+        return new Cursor.Saved(frame, slots, rows, memory);
+    }
+
+    @Override
+    public String describe() {
+        return keys.isEmpty() ? "" : "Sort: " + Operators.joinAll(keys.toArray(), ", ");
+    }
+}

@@ -1,0 +1,19 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.StatementResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An executable statement, valid for one catalog, role and search path. Immutable. */
+public interface StatementPlan {
+    /** Returns the result columns, or null if the statement has no result set. */
+    @Nullable
+    List<ResultColumn> getColumns();
+
+    /** Returns whether the statement cannot write. */
+    boolean isReadOnly();
+
+    /** Starts the statement. One that may write has completed on return. */
+    StatementResult execute(@Nullable Object[] parameters, Execution execution);
+}

@@ -1,0 +1,161 @@
+package dev.ordo.sql.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.KeyValueCursor;
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of a transaction as it was when a statement began, for statements that read tables after they have written.
+ * Writes go through {@link #getWriter}, which applies them at once and keeps the previous values for this view.
+ */
+final class StatementSnapshot extends ForwardingTransaction {
+    private record Original(byte @Nullable [] value) {}
+
+    private final NavigableMap<byte[], Original> originals = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** The rows that the statement itself has updated or deleted. */
+    private final Set<ByteBuffer> changedRowKeys = new HashSet<>();
+
+    StatementSnapshot(KeyValueTransaction transaction) {
+        super(transaction);
+    }
+
+    /** Returns the current state of the transaction. */
+    KeyValueTransaction getWriter() {
+        return new ForwardingTransaction(delegate) {
+            @Override
+            public void put(byte[] key, byte[] value) {
+                keepOriginal(key);
+                super.put(key, value);
+            }
+
+            @Override
+            public void delete(byte[] key) {
+                keepOriginal(key);
+                super.delete(key);
+            }
+        };
+    }
+
+    /** Returns false if the statement has changed the row at key before. Raises 27000 if a function has. */
+    boolean beginRowChange(byte[] key) {
+        if (!changedRowKeys.add(ByteBuffer.wrap(key))) {
+            return false;
+        }
+        Original original = originals.get(key);
+        if (original != null && !Arrays.equals(original.value, delegate.get(key))) {
+            throw createConcurrentChange();
+        }
+        return true;
+    }
+
+    static SqlException createConcurrentChange() {
+        return new SqlException(
+                SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
+                "tuple to be updated was already modified by an operation triggered by the current command");
+    }
+
+    private void keepOriginal(byte[] key) {
+        originals.computeIfAbsent(key, _ -> new Original(delegate.getUnrecorded(key)));
+    }
+
+    private byte @Nullable [] chooseOriginal(byte[] key, byte @Nullable [] currentValue) {
+        Original original = originals.get(key);
+        return original == null ? currentValue : original.value;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return chooseOriginal(key, super.get(key));
+    }
+
+    @Override
+    public byte @Nullable [] getUnrecorded(byte[] key) {
+        return chooseOriginal(key, super.getUnrecorded(key));
+    }
+
+    @Override
+    public KeyValueCursor scan(byte[] start, byte[] end, boolean reverse) {
+        return new MergingCursor(super.scan(start, end, reverse), start, end, reverse, true);
+    }
+
+    @Override
+    public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
+        return new MergingCursor(super.scanUnrecorded(start, end, reverse), start, end, reverse, false);
+    }
+
+    private final class MergingCursor implements KeyValueCursor {
+        private final KeyValueCursor current;
+        private final NavigableMap<byte[], Original> range;
+        private final boolean isRecorded;
+        private final Comparator<byte[]> order;
+        private boolean hasLookahead;
+        private boolean isCurrentExhausted;
+        private byte @Nullable [] key;
+        private byte @Nullable [] value;
+
+        MergingCursor(KeyValueCursor current, byte[] start, byte[] end, boolean reverse, boolean isRecorded) {
+            NavigableMap<byte[], Original> ascending = originals.subMap(start, true, end, false);
+            Comparator<byte[]> ascendingOrder = Arrays::compareUnsigned;
+            this.current = current;
+            this.range = reverse ? ascending.descendingMap() : ascending;
+            this.order = reverse ? ascendingOrder.reversed() : ascendingOrder;
+            this.isRecorded = isRecorded;
+        }
+
+        @Override
+        public boolean next() {
+            do {
+                if (!hasLookahead && !isCurrentExhausted) {
+                    hasLookahead = current.next();
+                    isCurrentExhausted = !hasLookahead;
+                }
+                Map.Entry<byte[], Original> original = key == null ? range.firstEntry() : range.higherEntry(key);
+                if (original == null && !hasLookahead) {
+                    return false;
+                }
+                int comparison =
+                        original == null ? 1 : !hasLookahead ? -1 : order.compare(original.getKey(), current.getKey());
+                if (original != null && comparison <= 0) {
+                    key = original.getKey();
+                    value = original.getValue().value;
+                    if (isRecorded) {
+                        delegate.get(key);
+                    }
+                } else {
+                    key = current.getKey();
+                    value = current.getValue();
+                }
+                hasLookahead &= comparison < 0;
+            } while (value == null);
+            return true;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return requireNonNull(key);
+        }
+
+        @Override
+        public byte[] getValue() {
+            return requireNonNull(value);
+        }
+
+        @Override
+        public void close() {
+            current.close();
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.ordo.sql.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.KeyValueCursor;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows of a table through its clustered or a secondary index. */
+public final class TableScan implements Operator {
+    /**
+     * Where the columns of an entry go.
+     *
+     * @param rowDecoder null if the entries of a secondary index hold all needed columns, which entryDecoder reads
+     * @param keySlot receives the row's key, unless it is -1
+     */
+    public record Output(
+            TableLayout.@Nullable Decoder rowDecoder, TableLayout.@Nullable KeyDecoder entryDecoder, int keySlot) {}
+
+    /**
+     * How the index is read.
+     *
+     * @param isPoint whether the equalities give whole keys of a unique index
+     * @param isRecorded false for the candidates of SKIP LOCKED
+     */
+    public record Mode(boolean isPoint, boolean isReverse, boolean isRecorded) {}
+
+    private final Supplier<String> description;
+    private final byte[] tablePrefix;
+    private final KeyRanges ranges;
+    private final Output output;
+    private final Mode mode;
+    private final Scalar[] filters;
+    private final boolean isSecondary;
+    private final boolean isSingleRange;
+
+    public TableScan(
+            Supplier<String> description,
+            byte[] tablePrefix,
+            KeyRanges ranges,
+            Output output,
+            Mode mode,
+            List<Scalar> filters) {
+        this.description = description;
+        this.tablePrefix = tablePrefix;
+        this.ranges = ranges;
+        this.output = output;
+        this.mode = mode;
+        this.filters = filters.toArray(new Scalar[0]);
+        this.isSecondary = !Arrays.equals(tablePrefix, ranges.prefix());
+        this.isSingleRange = ranges.isSingleRange();
+    }
+
+    @Override
+    public Cursor open(Frame frame) {
+        if (!isSingleRange) {
+            return new RangeCursor(frame, ranges.iteratePrefixes(frame, mode.isReverse));
+        }
+        byte[] prefix = ranges.encodeSinglePrefix(frame);
+        if (prefix == null) {
+            return Cursor.EMPTY;
+        }
+        if (mode.isPoint) {
+            return readPoint(prefix, frame) ? Cursor.ofCurrentRow() : Cursor.EMPTY;
+        }
+        return new RangeCursor(frame, List.of(prefix).iterator());
+    }
+
+    private boolean readPoint(byte[] key, Frame frame) {
+        frame.execution.chargeRows(1);
+        byte[] value = read(key, frame);
+        return value != null && acceptEntry(key, value, frame);
+    }
+
+    private byte @Nullable [] read(byte[] key, Frame frame) {
+        return mode.isRecorded ? frame.reader.get(key) : frame.reader.getUnrecorded(key);
+    }
+
+    /** Decodes an entry into the slots, and returns whether it passes the filters. */
+    private boolean acceptEntry(byte[] key, byte[] value, Frame frame) {
+        if (output.rowDecoder == null) {
+            requireNonNull(output.entryDecoder).decode(key, frame.slots);
+            return frame.areAllTrue(filters);
+        }
+        byte[] rowKey = isSecondary ? IndexLayout.decodeRowKey(tablePrefix, key, value) : key;
+        byte[] rowValue = isSecondary ? read(rowKey, frame) : value;
+        if (rowValue == null) {
+            // The transaction deleted the row after this cursor was opened.
+            return false;
+        }
+        output.rowDecoder.decode(rowKey, rowValue, frame.slots);
+        if (output.keySlot >= 0) {
+            frame.slots[output.keySlot] = rowKey;
+        }
+        return frame.areAllTrue(filters);
+    }
+
+    @Override
+    public String describe() {
+        return description.get() + (filters.length == 0 ? "" : "\nFilter: " + Operators.joinAll(filters, " AND "));
+    }
+
+    private final class RangeCursor implements Cursor {
+        private final Frame frame;
+        private final Iterator<byte[]> prefixes;
+        private @Nullable KeyValueCursor entries;
+
+        RangeCursor(Frame frame, Iterator<byte[]> prefixes) {
+            this.frame = frame;
+            this.prefixes = prefixes;
+        }
+
+        @Override
+        public boolean next() {
+            while (true) {
+                KeyValueCursor current = entries;
+                while (current != null && current.next()) {
+                    frame.execution.chargeRows(1);
+                    if (acceptEntry(current.getKey(), current.getValue(), frame)) {
+                        return true;
+                    }
+                }
+                close();
+                if (!prefixes.hasNext()) {
+                    return false;
+                }
+                if (!mode.isPoint) {
+                    openRange(prefixes.next());
+                } else if (readPoint(prefixes.next(), frame)) {
+                    return true;
+                }
+            }
+        }
+
+        private void openRange(byte[] prefix) {
+            frame.execution.chargeRows(1);
+            byte[] start = ranges.encodeBound(prefix, false, frame);
+            byte[] end = ranges.encodeBound(prefix, true, frame);
+            if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
+                entries = mode.isRecorded
+                        ? frame.reader.scan(start, end, mode.isReverse)
+                        : frame.reader.scanUnrecorded(start, end, mode.isReverse);
+            }
+        }
+
+        @Override
+        public void close() {
+            if (entries != null) {
+                entries.close();
+                entries = null;
+            }
+        }
+    }
+}

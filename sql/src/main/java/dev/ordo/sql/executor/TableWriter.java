@@ -1,0 +1,251 @@
+package dev.ordo.sql.executor;
+
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Changes the rows of one table, maintains its indexes and enforces its constraints. Immutable. */
+public final class TableWriter {
+    /** A CHECK constraint, whose slots are the table's column indexes. */
+    public record Check(String name, Scalar condition) {}
+
+    /** A stored generated column, whose slots are the table's column indexes. */
+    public record Generation(int columnIndex, Scalar expression) {}
+
+    private final Catalog catalog;
+    private final TableLayout layout;
+    private final Table table;
+    private final List<IndexLayout> indexes;
+    private final IndexLayout[] secondaryIndexes;
+    private final @Nullable IndexLayout clusteredIndex;
+    private final int[] notNullColumns;
+    private final Check[] checks;
+    private final Generation[] generations;
+    private final ForeignKeyLink[] outgoingKeys;
+    private final ForeignKeyLink[] incomingKeys;
+
+    public TableWriter(
+            Catalog catalog,
+            TableLayout layout,
+            List<IndexLayout> indexes,
+            List<Check> checks,
+            List<Generation> generations,
+            List<ForeignKeyLink> outgoingKeys,
+            List<ForeignKeyLink> incomingKeys) {
+        this.catalog = catalog;
+        this.layout = layout;
+        this.table = layout.getTable();
+        this.indexes = indexes;
+        this.secondaryIndexes =
+                indexes.stream().filter(index -> !index.isClustered()).toArray(IndexLayout[]::new);
+        this.clusteredIndex =
+                indexes.stream().filter(IndexLayout::isClustered).findFirst().orElse(null);
+        this.notNullColumns = IntStream.range(0, table.columns().size())
+                .filter(i -> table.columns().get(i).notNull())
+                .toArray();
+        this.checks = checks.toArray(new Check[0]);
+        this.generations = generations.toArray(new Generation[0]);
+        this.outgoingKeys = outgoingKeys.toArray(new ForeignKeyLink[0]);
+        this.incomingKeys = incomingKeys.toArray(new ForeignKeyLink[0]);
+    }
+
+    public TableLayout getLayout() {
+        return layout;
+    }
+
+    /** Returns the layout of each of {@link Table#indexes}. */
+    public List<IndexLayout> getIndexes() {
+        return indexes;
+    }
+
+    /** Returns the foreign key of this table that has oid, or null. */
+    public @Nullable ForeignKeyLink findForeignKey(int oid) {
+        for (int i = 0; i < outgoingKeys.length; i++) {
+            if (table.foreignKeys().get(i).oid() == oid) {
+                return outgoingKeys[i];
+            }
+        }
+        return null;
+    }
+
+    /** Raises 55006 if a function that the running statement called has altered the table. */
+    @SuppressWarnings("ReferenceEquality")
+    void checkDefinitionIsCurrent(Execution execution) {
+        Catalog current = execution.getCatalog();
+        if (current != catalog
+                && !(table.equals(current.findObject(table.oid()))
+                        && catalog.getReferencingKeys(table.oid()).equals(current.getReferencingKeys(table.oid())))) {
+            throw new SqlException(
+                    SqlState.OBJECT_IN_USE,
+                    "cannot alter \"" + table.name() + "\" because it is being used by active queries in this session");
+        }
+    }
+
+    /** Computes the generated columns of row, checks NOT NULL and CHECK, and returns the frame of row. */
+    public Frame completeRow(@Nullable Object[] row, Execution execution) {
+        Frame frame = Frame.forRow(execution, row);
+        for (Generation generation : generations) {
+            row[generation.columnIndex] = generation.expression.evaluate(frame);
+        }
+        for (int columnIndex : notNullColumns) {
+            if (row[columnIndex] == null) {
+                String name = table.columns().get(columnIndex).name();
+                throw createRowViolation(
+                                SqlState.NOT_NULL_VIOLATION,
+                                "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                                        .formatted(name, table.name()),
+                                frame)
+                        .withColumn(name);
+            }
+        }
+        for (Check check : checks) {
+            Object result = check.condition.isVolatile()
+                    ? execution.<@Nullable Object>runAs(
+                            execution.getRoleName(),
+                            execution.getSearchPath(),
+                            false,
+                            () -> check.condition.evaluate(frame))
+                    : check.condition.evaluate(frame);
+            if (result instanceof Boolean isSatisfied && !isSatisfied) {
+                throw createRowViolation(
+                                SqlState.CHECK_VIOLATION,
+                                "new row for relation \"%s\" violates check constraint \"%s\""
+                                        .formatted(table.name(), check.name),
+                                frame)
+                        .withConstraint(check.name);
+            }
+        }
+        return frame;
+    }
+
+    /** Inserts the row that {@link #completeRow} returned, and returns its key. */
+    public byte[] insertRow(Frame row) {
+        Execution execution = row.execution;
+        byte[] key = layout.encodeNewKey(row.slots, execution);
+        checkKeyIsFree(key, row);
+        execution.getTransaction().put(key, layout.encodeValue(row.slots));
+        for (IndexLayout index : secondaryIndexes) {
+            putEntry(index, index.createEntry(row, key), row);
+        }
+        for (ForeignKeyLink link : outgoingKeys) {
+            link.recordChildWrite(key, null, row.slots, execution);
+        }
+        return key;
+    }
+
+    /** Replaces oldRow, which is stored under oldKey, and returns the key of newRow. */
+    byte[] updateRow(byte[] oldKey, @Nullable Object[] oldRow, @Nullable Object[] newRow, Execution execution) {
+        Frame row = completeRow(newRow, execution);
+        KeyValueTransaction transaction = execution.getTransaction();
+        byte[] key = layout.hasKeyChanged(oldRow, newRow) ? layout.encodeNewKey(newRow, execution) : oldKey;
+        boolean hasMoved = !Arrays.equals(key, oldKey);
+        if (hasMoved) {
+            checkKeyIsFree(key, row);
+            transaction.delete(oldKey);
+        }
+        transaction.put(key, layout.encodeValue(newRow));
+        for (IndexLayout index : secondaryIndexes) {
+            if (hasMoved || index.isAffected(oldRow, newRow)) {
+                IndexLayout.Entry oldEntry = index.createEntry(Frame.forRow(execution, oldRow), oldKey);
+                IndexLayout.Entry newEntry = index.createEntry(row, key);
+                if (hasMoved
+                        || oldEntry == null
+                        || newEntry == null
+                        || !Arrays.equals(oldEntry.key(), newEntry.key())) {
+                    deleteEntry(index, oldEntry, transaction);
+                    putEntry(index, newEntry, row);
+                }
+            }
+        }
+        for (ForeignKeyLink link : incomingKeys) {
+            link.recordParentChange(oldRow, newRow, execution);
+        }
+        for (ForeignKeyLink link : outgoingKeys) {
+            // A moved row is checked like a new one: it may escape a running validation, or an event with its old key.
+            link.recordChildWrite(key, hasMoved ? null : oldRow, newRow, execution);
+        }
+        return key;
+    }
+
+    void deleteRow(byte[] key, @Nullable Object[] row, Execution execution) {
+        execution.getTransaction().delete(key);
+        for (IndexLayout index : secondaryIndexes) {
+            deleteEntry(index, index.createEntry(Frame.forRow(execution, row), key), execution.getTransaction());
+        }
+        for (ForeignKeyLink link : incomingKeys) {
+            link.recordParentChange(row, null, execution);
+        }
+    }
+
+    /** Adds the entry of a stored row to index, unless a writer has already done so. */
+    public void backfillEntry(IndexLayout index, byte[] rowKey, byte[] rowValue, Execution execution) {
+        Frame row = Frame.forRow(execution, layout.decodeRow(rowKey, rowValue));
+        IndexLayout.Entry entry = index.createEntry(row, rowKey);
+        if (entry == null) {
+            return;
+        }
+        byte[] existing = entry.isUnique() ? execution.getTransaction().get(entry.key()) : null;
+        if (existing == null) {
+            execution.getTransaction().put(entry.key(), entry.value());
+        } else if (!Arrays.equals(existing, entry.value())) {
+            throw index.createUniqueViolation(row, "could not create unique index", "is duplicated.");
+        }
+    }
+
+    private void checkKeyIsFree(byte[] key, Frame row) {
+        if (clusteredIndex != null) {
+            IndexLayout.checkKeyLength(key.length, clusteredIndex.getIndex().name());
+            checkIsAbsent(clusteredIndex, key, row);
+        }
+    }
+
+    private static void checkIsAbsent(IndexLayout index, byte[] key, Frame row) {
+        if (row.execution.getTransaction().exists(key)) {
+            throw index.createUniqueViolation(row, "duplicate key value violates unique constraint", "already exists.");
+        }
+    }
+
+    private static void putEntry(IndexLayout index, IndexLayout.@Nullable Entry entry, Frame row) {
+        if (entry != null) {
+            if (entry.isUnique()) {
+                checkIsAbsent(index, entry.key(), row);
+            }
+            row.execution.getTransaction().put(entry.key(), entry.value());
+        }
+    }
+
+    private static void deleteEntry(
+            IndexLayout index, IndexLayout.@Nullable Entry entry, KeyValueTransaction transaction) {
+        // While a unique index is being built, the entry may belong to a duplicate of this row.
+        if (entry != null
+                && (!entry.isUnique()
+                        || index.getIndex().isReadable()
+                        || Arrays.equals(transaction.get(entry.key()), entry.value()))) {
+            transaction.delete(entry.key());
+        }
+    }
+
+    private SqlException createRowViolation(SqlState state, String message, Frame row) {
+        List<SqlType> types = table.columns().stream().map(Column::type).toList();
+        String detail = "Failing row contains " + TableLayout.describeValues(types, row.slots, row.execution) + ".";
+        return createViolation(state, message, table, detail, row.execution);
+    }
+
+    /** Creates a constraint error. It has detail only if the current role may read the values in it. */
+    static SqlException createViolation(
+            SqlState state, String message, Table table, String detail, Execution execution) {
+        return new SqlException(state, message)
+                .withDetail(execution.getAccessControl().hasPrivilege(table, Privilege.SELECT) ? detail : null)
+                .withSchema(execution.getCatalog().getSchema(table.schemaOid()).name())
+                .withTable(table.name());
+    }
+}

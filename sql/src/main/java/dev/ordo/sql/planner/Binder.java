@@ -1,0 +1,205 @@
+package dev.ordo.sql.planner;
+
+import com.google.errorprone.annotations.FormatMethod;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Subquery;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the binders of one statement share. */
+final class Binder {
+    private static final int MAX_DEPTH = 400;
+    private static final int MAX_SLOTS = 100_000;
+    private static final int MAX_STEPS = 4_000_000;
+
+    final Environment environment;
+    final Catalog catalog;
+    final Coercions coercions = new Coercions(this);
+    final SourcePlanner planner = new SourcePlanner(this);
+    final QueryBinder queries = new QueryBinder(this);
+
+    /** The type of each parameter, unknown until a use determines it. */
+    final List<SqlType> parameterTypes;
+
+    /** The slots that some expression reads. Scans decode no other columns. */
+    final BitSet referencedSlots = new BitSet();
+
+    /** The slots that hold common tables, which do not vary between the rows of their query. */
+    final BitSet commonTableSlots = new BitSet();
+
+    final List<Subquery> subqueries = new ArrayList<>();
+    final Set<View.Dependency> dependencies = new LinkedHashSet<>();
+    final Map<Integer, Integer> relationOids = new TreeMap<>();
+    final Map<Integer, String> starExpansions = new TreeMap<>();
+
+    AccessControl access;
+    List<String> searchPath;
+
+    @Nullable
+    Variables variables;
+
+    /** Grows with each construct whose evaluation must not be repeated or omitted. */
+    int volatileCount;
+
+    int tableScanCount;
+    boolean isImmutable = true;
+    /** Whether the statement contains INSERT, UPDATE or DELETE. */
+    boolean isModifying;
+
+    boolean isWriting;
+    boolean callsRoutine;
+    boolean callsVolatileRoutine;
+    boolean needsSnapshot;
+
+    private int slotCount;
+    private int stateCount;
+    private int depth;
+    private int peakDepth;
+    private int stepCount;
+    private int definitionNesting;
+
+    Binder(
+            Environment environment,
+            Role role,
+            List<String> searchPath,
+            List<SqlType> parameterTypes,
+            @Nullable Variables variables) {
+        this.environment = environment;
+        this.catalog = environment.getCatalog();
+        this.access = new AccessControl(catalog, role);
+        this.searchPath = searchPath;
+        this.parameterTypes = new ArrayList<>(parameterTypes);
+        this.variables = variables;
+    }
+
+    /** Allocates count consecutive slots that are not yet referenced, and returns the first. */
+    int allocateSlots(int count) {
+        slotCount += count;
+        checkLimit(slotCount, MAX_SLOTS, "maxColumnCount");
+        return slotCount - count;
+    }
+
+    /** Allocates a slot for a computed value. */
+    Scalar.Slot createSlot(SqlType type, String name) {
+        int index = allocateSlots(1);
+        referencedSlots.set(index);
+        return new Scalar.Slot(type, index, name);
+    }
+
+    int allocateState() {
+        return stateCount++;
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+
+    /** Returns an upper bound of the nesting of the plan. */
+    int getPlanDepth() {
+        return peakDepth;
+    }
+
+    /** Runs action levelCount levels deeper. */
+    <T> T descend(int levelCount, Supplier<T> action) {
+        depth += levelCount;
+        peakDepth = Math.max(peakDepth, depth);
+        checkLimit(depth, MAX_DEPTH, "maxDepth");
+        chargeSteps(1);
+        T result = action.get();
+        depth -= levelCount;
+        return result;
+    }
+
+    /** Accounts for levelCount operators that were planned earlier and will run below the current level. */
+    void reserveDepth(int levelCount) {
+        peakDepth += levelCount;
+        checkLimit(peakDepth, Execution.MAX_DEPTH, "maxDepth");
+    }
+
+    void chargeSteps(int count) {
+        stepCount += count;
+        checkLimit(stepCount, MAX_STEPS, "maxPlanningSteps");
+    }
+
+    private static void checkLimit(int value, int limit, String limitName) {
+        if (value > limit) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex: it exceeds " + limitName + "=" + limit);
+        }
+    }
+
+    /** Binds the stored definition of a view or table, with its owner's privileges and its own search path. */
+    <T> T bindDefinition(SchemaObject object, List<String> definitionSearchPath, Supplier<T> action) {
+        AccessControl outerAccess = access;
+        List<String> outerSearchPath = searchPath;
+        Variables outerVariables = variables;
+        access = new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
+        searchPath = definitionSearchPath;
+        variables = null;
+        definitionNesting++;
+        T result = action.get();
+        definitionNesting--;
+        access = outerAccess;
+        searchPath = outerSearchPath;
+        variables = outerVariables;
+        return result;
+    }
+
+    /** Returns whether the text being bound is the statement's own. */
+    boolean isInStatementText() {
+        return definitionNesting == 0;
+    }
+
+    void addDependency(int oid, int columnId) {
+        if (isInStatementText() && catalog.findObject(oid) != null) {
+            dependencies.add(new View.Dependency(oid, columnId));
+        }
+    }
+
+    /** Records that the statement reads column, and returns its value. */
+    Scalar readColumn(NamedValue column) {
+        column.value().collectSlots(referencedSlots);
+        if (column.tableOid() != 0) {
+            addDependency(column.tableOid(), column.columnId());
+        }
+        return column.value();
+    }
+
+    SqlType resolveType(TypeName typeName) {
+        SqlType type = catalog.getType(typeName, searchPath);
+        SqlType baseType = type.isArray() ? type.elementType() : type;
+        if (baseType.kind() == TypeKind.ENUM) {
+            addDependency(baseType.oid(), 0);
+        }
+        return type;
+    }
+
+    /** Returns the slots of source that an operator which holds its rows has to save. */
+    int[] getReferencedOutputs(Source source) {
+        return Source.intersect(source.outputs, referencedSlots).stream().toArray();
+    }
+
+    @FormatMethod
+    static SqlException createError(SqlState state, String format, Object... arguments) {
+        return new SqlException(state, String.format(Locale.ROOT, format, arguments));
+    }
+}

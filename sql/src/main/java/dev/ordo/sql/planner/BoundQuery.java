@@ -1,0 +1,57 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.type.CastContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A source and the expressions on its rows that form the result. A literal among them may still have no type. */
+record BoundQuery(Source source, List<NamedValue> columns) {
+    List<Scalar> getValues() {
+        return NamedValue.getValues(columns);
+    }
+
+    BoundQuery withValues(List<Scalar> values) {
+        return new BoundQuery(
+                source,
+                IntStream.range(0, values.size())
+                        .mapToObj(i -> columns.get(i).withValue(values.get(i)))
+                        .toList());
+    }
+
+    /** Gives the columns without a type the type text. */
+    BoundQuery resolveUnknowns(Binder binder) {
+        return withValues(
+                getValues().stream().map(binder.coercions::resolveUnknown).toList());
+    }
+
+    /** Returns the query with every column in a slot of its source, and so computed once for each row. */
+    BoundQuery project(Binder binder) {
+        List<Scalar> values = new ArrayList<>();
+        List<Scalar.Slot> slots = new ArrayList<>();
+        List<Scalar> expressions = new ArrayList<>();
+        for (NamedValue column : columns) {
+            Scalar value = binder.coercions.resolveUnknown(column.value());
+            if (value instanceof Scalar.Slot slot && source.outputs.get(slot.getIndex())) {
+                values.add(value);
+            } else {
+                slots.add(binder.createSlot(value.getType(), column.name()));
+                expressions.add(value);
+                values.add(slots.getLast());
+            }
+        }
+        return new BoundQuery(
+                slots.isEmpty() ? source : new Source.Projection(source, slots, expressions),
+                withValues(values).columns);
+    }
+
+    /** Returns a source that computes the columns into slots, cast to their types. */
+    Source projectInto(List<Scalar.Slot> slots, Binder binder) {
+        List<Scalar> values = IntStream.range(0, slots.size())
+                .mapToObj(i -> binder.coercions.coerce(
+                        columns.get(i).value(), slots.get(i).getType(), CastContext.IMPLICIT))
+                .toList();
+        return new Source.Projection(source, slots, values);
+    }
+}

@@ -1,0 +1,277 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.MemoryAccount;
+import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.Cast;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Inserts casts, gives literals and parameters their types, and folds constants. */
+final class Coercions {
+    /** Larger results of constant expressions are computed at run time, which keeps cached plans small. */
+    private static final int MAX_FOLDED_BYTES = 4096;
+
+    private final Binder binder;
+
+    Coercions(Binder binder) {
+        this.binder = binder;
+    }
+
+    /** Casts value to target, or raises 42846. */
+    Scalar coerce(Scalar value, SqlType target, CastContext context) {
+        if (value instanceof Scalar.Parameter parameter && value.getType().isUnknown()) {
+            return coerceParameter(parameter, target, context);
+        }
+        SqlType source = value.getType();
+        if (source.equals(target)
+                || target.kind() == TypeKind.PSEUDO
+                || target.isUnknown()
+                || (target.equals(Types.RECORD) && source.isSameAs(target))) {
+            return value;
+        }
+        if (source.kind() == TypeKind.RECORD
+                && target.kind() == TypeKind.RECORD
+                && source.fields().size() == target.fields().size()) {
+            return coerceFields(value, target, context);
+        }
+        Cast cast = Casts.resolve(source, target, context);
+        if (value instanceof Scalar.Constant constant) {
+            Scalar folded = foldCast(constant, target, cast);
+            if (folded != null) {
+                return folded;
+            }
+        } else if (cast.isIdentity() && value instanceof Scalar.Slot slot) {
+            return new Scalar.Slot(target, slot.getIndex(), slot.toString());
+        } else if (cast.isIdentity() && value instanceof Scalar.Parameter parameter) {
+            return new Scalar.Parameter(target, parameter.getIndex());
+        } else if (cast.isIdentity()
+                && source.isSameAs(target)
+                && context != CastContext.EXPLICIT
+                && target.modifier() < 0
+                && value instanceof Call) {
+            return value;
+        }
+        binder.isImmutable &= Casts.isImmutable(source, target);
+        return evaluateOnce(Construct.createCast(value, target, cast));
+    }
+
+    private Scalar coerceFields(Scalar record, SqlType target, CastContext context) {
+        List<Scalar> fields = new ArrayList<>();
+        for (int i = 0; i < target.fields().size(); i++) {
+            Scalar field = Construct.hasKind(record, Construct.Kind.ROW)
+                    ? record.getOperand(i)
+                    : Construct.createFieldSelection(record, i);
+            fields.add(coerce(field, target.fields().get(i).type(), context));
+        }
+        Scalar row = Construct.createList(target, fields);
+        return Construct.hasKind(record, Construct.Kind.ROW) ? row : Construct.createNullGuard(record, row);
+    }
+
+    private Scalar coerceParameter(Scalar.Parameter parameter, SqlType target, CastContext context) {
+        int index = parameter.getIndex();
+        if (binder.parameterTypes.get(index).isUnknown()) {
+            if (target.isUnknown() || target.kind() == TypeKind.PSEUDO) {
+                return parameter;
+            }
+            binder.parameterTypes.set(index, target.withoutModifier());
+        }
+        return coerce(new Scalar.Parameter(binder.parameterTypes.get(index), index), target, context);
+    }
+
+    /** Returns the cast of constant, or null if it depends on the session or fails only if it is evaluated. */
+    private @Nullable Scalar foldCast(Scalar.Constant constant, SqlType target, Cast cast) {
+        Object value = constant.getValue();
+        if (value == null) {
+            return new Scalar.Constant(target, null);
+        }
+        boolean isLiteral = constant.getType().isUnknown();
+        if (isLiteral
+                && target.kind() == TypeKind.OBJECT_ID
+                && target.name().startsWith("reg")
+                && !((String) value).chars().allMatch(Character::isDigit)) {
+            long oid = new ObjectNames(binder.catalog, binder.searchPath).resolveOid(target, (String) value);
+            binder.addDependency((int) oid, 0);
+            return new Scalar.Constant(target, oid);
+        }
+        if (!isLiteral && !Casts.isImmutable(constant.getType(), target)) {
+            return null;
+        }
+        try {
+            Object result = cast.apply(value, ConstantContext.INSTANCE);
+            boolean isConstant = Casts.isImmutable(constant.getType(), target)
+                    || Objects.deepEquals(result, cast.apply(value, ConstantContext.OTHER_TIME_ZONE));
+            return isConstant ? new Scalar.Constant(target, result) : null;
+        } catch (SqlException e) {
+            if (isLiteral && e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    /** Returns the value of call if it is known now, else call. An error is left to the evaluation. */
+    Scalar fold(Call call) {
+        ResolvedFunction function = call.getFunction();
+        if (function.definition().volatility() != Volatility.IMMUTABLE
+                || function.body() instanceof RoutineBody
+                || !call.getOperands().stream().allMatch(Scalar.Constant.class::isInstance)) {
+            return call;
+        }
+        try {
+            Object value = call.apply(ConstantContext.INSTANCE, getConstants(call.getOperands()));
+            return MemoryAccount.estimateSize(value) > MAX_FOLDED_BYTES
+                    ? call
+                    : new Scalar.Constant(call.getType(), value);
+        } catch (SqlException _) {
+            return call;
+        }
+    }
+
+    private static @Nullable Object[] getConstants(List<Scalar> constants) {
+        @Nullable Object[] values = new Object[constants.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = ((Scalar.Constant) constants.get(i)).getValue();
+        }
+        return values;
+    }
+
+    /** Creates a list of elements that have the element type of arrayType. */
+    Scalar createArray(SqlType arrayType, List<Scalar> elements) {
+        return elements.stream().allMatch(Scalar.Constant.class::isInstance)
+                ? new Scalar.Constant(arrayType, Arrays.asList(getConstants(elements)))
+                : evaluateOnce(Construct.createList(arrayType, elements));
+    }
+
+    /** Caches the value of expression within an execution if it is the same for all rows and worth caching. */
+    private Scalar evaluateOnce(Scalar expression) {
+        boolean isWorthCaching = expression.getType().isArray() || expression.getOperand(0) instanceof Scalar.Constant;
+        return isWorthCaching && isFixed(expression)
+                ? Construct.createOnce(expression, binder.allocateState())
+                : expression;
+    }
+
+    private static boolean isFixed(Scalar expression) {
+        if (expression.getOperands().isEmpty()) {
+            return expression instanceof Scalar.Constant || expression instanceof Scalar.Parameter;
+        }
+        return !expression.isVolatile() && expression.getOperands().stream().allMatch(Coercions::isFixed);
+    }
+
+    Scalar resolveUnknown(Scalar value) {
+        if (!value.getType().isUnknown()) {
+            return value;
+        }
+        if (value instanceof Scalar.Parameter parameter
+                && !binder.parameterTypes.get(parameter.getIndex()).isUnknown()) {
+            return new Scalar.Parameter(binder.parameterTypes.get(parameter.getIndex()), parameter.getIndex());
+        }
+        return coerce(value, Types.TEXT, CastContext.IMPLICIT);
+    }
+
+    /** Requires value, the argument of constructName, to be a boolean. */
+    Scalar toCondition(Scalar value, String constructName) {
+        return toArgument(value, Types.BOOL, constructName);
+    }
+
+    /** Casts value, the argument of constructName, to target as an assignment does, or raises 42804. */
+    Scalar toArgument(Scalar value, SqlType target, String constructName) {
+        if (!isAssignable(value, target)) {
+            throw Binder.createError(
+                    SqlState.DATATYPE_MISMATCH,
+                    "argument of %s must be type %s, not type %s",
+                    constructName,
+                    target.displayName(),
+                    value.getType().displayName());
+        }
+        return coerce(value, target, CastContext.ASSIGNMENT);
+    }
+
+    Scalar assign(Scalar value, Column column) {
+        return assign(value, column.type(), "column \"" + column.name() + "\"");
+    }
+
+    /** Casts value for storage in targetName, or raises 42804. */
+    Scalar assign(Scalar value, SqlType target, String targetName) {
+        if (!isAssignable(value, target)) {
+            throw Binder.createError(
+                            SqlState.DATATYPE_MISMATCH,
+                            "%s is of type %s but expression is of type %s",
+                            targetName,
+                            target.displayName(),
+                            value.getType().displayName())
+                    .withHint("You will need to rewrite or cast the expression.");
+        }
+        return coerce(value, target, CastContext.ASSIGNMENT);
+    }
+
+    private static boolean isAssignable(Scalar value, SqlType target) {
+        return value.getType().isSameAs(target) || Casts.find(value.getType(), target, CastContext.ASSIGNMENT) != null;
+    }
+
+    /** Returns the type of a construct, such as CASE, whose result is one of values. */
+    static SqlType findCommonType(List<Scalar> values, String constructName) {
+        SqlType first = values.getFirst().getType();
+        if (!first.isUnknown()
+                && values.stream().allMatch(value -> value.getType().equals(first))) {
+            return first;
+        }
+        return Casts.resolveCommonType(values.stream().map(Scalar::getType).toList(), constructName)
+                .withoutModifier();
+    }
+
+    List<Scalar> coerceAll(List<Scalar> values, SqlType target) {
+        return values.stream()
+                .map(value -> coerce(value, target, CastContext.IMPLICIT))
+                .toList();
+    }
+
+    /** Casts arguments to the parameter types of function, and records that the statement calls it. */
+    List<Scalar> coerceArguments(ResolvedFunction function, List<Scalar> arguments) {
+        Volatility volatility = function.definition().volatility();
+        binder.isImmutable &= volatility == Volatility.IMMUTABLE;
+        binder.volatileCount += volatility == Volatility.VOLATILE ? 1 : 0;
+        List<Scalar> coerced = new ArrayList<>();
+        for (Scalar argument : arguments) {
+            SqlType type = function.argumentTypes().get(coerced.size());
+            coerced.add(
+                    argument.getType().isSameAs(type) && !type.isUnknown()
+                            ? argument
+                            : coerce(argument, type, CastContext.IMPLICIT));
+        }
+        return coerced;
+    }
+
+    /** Resolves a binary operator, without folding it. */
+    Call createOperator(String symbol, Scalar left, Scalar right) {
+        ResolvedFunction function =
+                binder.environment.getFunctions().resolveOperator(symbol, left.getType(), right.getType());
+        return new Call(function, coerceArguments(function, List.of(left, right)));
+    }
+
+    /** Lets bodyBuilder use value several times, and still evaluates it once where that matters. */
+    Scalar share(Scalar value, UnaryOperator<Scalar> bodyBuilder) {
+        boolean isCheap = !value.isVolatile() && value.getSize() <= 12;
+        return isCheap || Construct.hasKind(value, Construct.Kind.ROW)
+                ? bodyBuilder.apply(value)
+                : Construct.createLet(value, binder.allocateState(), bodyBuilder);
+    }
+}

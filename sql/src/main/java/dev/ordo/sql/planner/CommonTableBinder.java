@@ -1,0 +1,233 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.WithClause;
+import dev.ordo.sql.ast.WithClause.CommonTableExpression;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.CommonTables;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one WITH clause. The first reference to a plain query is inlined, so that conditions reach its indexes; other
+ * references share one result. A volatile, recursive or modifying statement is always shared.
+ */
+final class CommonTableBinder {
+    private static final double WORKING_TABLE_ROW_COUNT = 10;
+
+    /** A name that WITH defines. */
+    @FunctionalInterface
+    interface CommonTable {
+        /** Returns the rows for one more item of FROM. */
+        BoundQuery createReference();
+    }
+
+    private final Binder binder;
+    private final List<CommonTables.Definition> definitions = new ArrayList<>();
+    private final BitSet tableSlots = new BitSet();
+    private final BitSet dependencies = new BitSet();
+    private Scope scope;
+
+    CommonTableBinder(Binder binder, WithClause with, Scope outerScope, boolean isTopLevel) {
+        this.binder = binder;
+        this.scope = outerScope;
+        Set<String> names = new HashSet<>();
+        for (CommonTableExpression expression : with.expressions()) {
+            if (!names.add(expression.name())) {
+                throw Binder.createError(
+                        SqlState.DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", expression.name());
+            }
+            if (!isTopLevel && !(expression.statement() instanceof Query)) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "WITH clause containing a data-modifying statement must be at the top level");
+            }
+            scope = define(scope, expression.name(), bindDefinition(expression, with.isRecursive(), scope));
+        }
+        binder.reserveDepth(with.expressions().size());
+    }
+
+    Scope getScope() {
+        return scope;
+    }
+
+    private static Scope define(Scope parent, String name, CommonTable table) {
+        Scope scope = new Scope(parent, List.of(), List.of());
+        scope.commonTables.put(name, table);
+        return scope;
+    }
+
+    private CommonTable bindDefinition(CommonTableExpression expression, boolean isRecursive, Scope definitionScope) {
+        int volatileCount = binder.volatileCount;
+        boolean isModifying = !(expression.statement() instanceof Query);
+        binder.needsSnapshot |= isModifying;
+        BoundQuery query =
+                isRecursive ? bindRecursive(expression, definitionScope) : bindStatement(expression, definitionScope);
+        if (isModifying || isRecursive || binder.volatileCount != volatileCount) {
+            CommonTable shared = share(expression.name(), query, isModifying);
+            if (isModifying && query.columns().isEmpty()) {
+                return () -> {
+                    throw Binder.createError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "WITH query \"%s\" does not have a RETURNING clause",
+                            expression.name());
+                };
+            }
+            return shared;
+        }
+        return new CommonTable() {
+            private boolean isInlined;
+            private @Nullable CommonTable shared;
+
+            @Override
+            public BoundQuery createReference() {
+                if (!isInlined) {
+                    isInlined = true;
+                    return query;
+                }
+                if (shared == null) {
+                    shared = share(expression.name(), bindStatement(expression, definitionScope), false);
+                }
+                return shared.createReference();
+            }
+        };
+    }
+
+    private BoundQuery bindStatement(CommonTableExpression expression, Scope definitionScope) {
+        return nameColumns(expression, binder.queries.bindStatement(expression.statement(), definitionScope, false));
+    }
+
+    private BoundQuery nameColumns(CommonTableExpression expression, BoundQuery query) {
+        return new BoundQuery(
+                query.source(),
+                FromBinder.renameColumns(
+                        query.resolveUnknowns(binder).columns(), expression.name(), expression.columnNames()));
+    }
+
+    private CommonTable share(String name, BoundQuery query, boolean isModifying) {
+        BoundQuery projected = query.project(binder);
+        Plan plan = binder.planner.plan(projected.source());
+        int tableSlot = binder.allocateSlots(1);
+        int[] columnSlots = Source.getIndexes(
+                projected.getValues().stream().map(Scalar.Slot.class::cast).toList());
+        definitions.add(new CommonTables.Definition(name, plan.operator(), columnSlots, tableSlot, isModifying));
+        binder.commonTableSlots.set(tableSlot);
+        tableSlots.set(tableSlot);
+        dependencies.or(projected.source().dependencies);
+        return () -> scan(name, tableSlot, projected.columns(), plan.rowCount(), plan.isSingleRow());
+    }
+
+    private BoundQuery scan(
+            String name, int tableSlot, List<NamedValue> columns, double rowCount, boolean isSingleRow) {
+        List<Scalar.Slot> slots = columns.stream()
+                .map(column -> binder.createSlot(column.value().getType(), column.name()))
+                .toList();
+        BitSet scanDependencies = new BitSet();
+        scanDependencies.set(tableSlot);
+        Plan plan = new Plan(
+                new CommonTables.Scan(name, tableSlot, Source.getIndexes(slots)),
+                rowCount,
+                rowCount,
+                false,
+                isSingleRow);
+        return new BoundQuery(
+                new Source.Planned(plan, Source.collectSlots(slots), scanDependencies), QueryBinder.nameSlots(slots));
+    }
+
+    private BoundQuery bindRecursive(CommonTableExpression expression, Scope definitionScope) {
+        String name = expression.name();
+        Scope nonRecursiveScope = define(definitionScope, name, () -> {
+            throw Binder.createError(
+                    SqlState.INVALID_RECURSION,
+                    "recursive query \"%s\" does not have the form non-recursive-term UNION [ALL] recursive-term",
+                    name);
+        });
+        if (!(expression.statement() instanceof Query query
+                && query.body() instanceof Query.SetOperation union
+                && union.operator() == Query.SetOperator.UNION
+                && query.equals(Query.of(union)))) {
+            return bindStatement(expression, nonRecursiveScope);
+        }
+        BoundQuery initial = nameColumns(expression, binder.queries.bindQuery(union.left(), nonRecursiveScope));
+        int workingTableSlot = binder.allocateSlots(1);
+        List<BoundQuery> references = new ArrayList<>();
+        BoundQuery step = binder.queries.bindQuery(union.right(), define(definitionScope, name, () -> {
+            references.add(scan(name, workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false));
+            return references.getLast();
+        }));
+        if (references.isEmpty()) {
+            return binder.queries.combine(union, initial, step);
+        }
+        if (references.size() > 1) {
+            throw Binder.createError(
+                    SqlState.INVALID_RECURSION,
+                    "recursive reference to query \"%s\" must not appear more than once",
+                    name);
+        }
+        if (SourcePlanner.isAggregateOf(step.source(), workingTableSlot)) {
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    "aggregate functions are not allowed in a recursive query's recursive term");
+        }
+        return createRecursion(name, union, initial, step, workingTableSlot);
+    }
+
+    private BoundQuery createRecursion(
+            String name, Query.SetOperation union, BoundQuery initial, BoundQuery step, int workingTableSlot) {
+        List<SqlType> types = QueryBinder.findResultTypes(union, initial, step);
+        List<Scalar.Slot> slots = new ArrayList<>();
+        for (NamedValue column : initial.columns()) {
+            SqlType type = types.get(slots.size());
+            if (!type.isSameAs(column.value().getType())) {
+                throw Binder.createError(
+                        SqlState.DATATYPE_MISMATCH,
+                        "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall",
+                        name,
+                        slots.size() + 1,
+                        column.value().getType(),
+                        type);
+            }
+            slots.add(binder.createSlot(type, column.name()));
+        }
+        Source initialSource = initial.projectInto(slots, binder);
+        Source stepSource = step.projectInto(slots, binder);
+        Operator recursion = new CommonTables.Recursion(
+                binder.planner.plan(initialSource).operator(),
+                binder.planner.plan(stepSource).operator(),
+                Source.getIndexes(slots),
+                types.toArray(new SqlType[0]),
+                workingTableSlot,
+                union.isAll());
+        BitSet recursionDependencies = Source.unite(initialSource.dependencies, stepSource.dependencies);
+        recursionDependencies.clear(workingTableSlot);
+        return new BoundQuery(
+                new Source.Planned(
+                        Plan.create(recursion, WORKING_TABLE_ROW_COUNT * 10),
+                        Source.collectSlots(slots),
+                        recursionDependencies),
+                QueryBinder.nameSlots(slots));
+    }
+
+    /** Returns body, which was bound in {@link #getScope}, with the shared tables around it. */
+    BoundQuery attachTo(BoundQuery body) {
+        if (definitions.isEmpty()) {
+            return body;
+        }
+        // A subquery in a result column may read a common table, which exists only while the operator is open.
+        BoundQuery query = Source.collectSlots(body.getValues()).intersects(tableSlots) ? body.project(binder) : body;
+        Plan plan = binder.planner.plan(query.source());
+        Source source = new Source.Planned(
+                plan.withOperator(new CommonTables.With(definitions, plan.operator())),
+                query.source().outputs,
+                Source.subtract(Source.unite(query.source().dependencies, dependencies), tableSlots));
+        return new BoundQuery(source, query.columns());
+    }
+}

@@ -1,0 +1,210 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Quantified;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds binary operators and the constructs that are made of comparisons, on scalars and on rows. */
+final class ComparisonBinder {
+    private static final Set<String> COMPARISON_OPERATORS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
+    private final ExpressionBinder expressions;
+    private final Binder binder;
+    private final Coercions coercions;
+
+    ComparisonBinder(ExpressionBinder expressions) {
+        this.expressions = expressions;
+        this.binder = expressions.binder;
+        this.coercions = binder.coercions;
+    }
+
+    Scalar bindBinary(Expression.Binary binary) {
+        Scalar left = expressions.bind(binary.left());
+        if (isRow(left) && binary.right() instanceof Expression.ScalarSubquery subquery) {
+            return coercions.share(
+                    new SubqueryBinder(expressions, subquery.query()).createRow(),
+                    row -> createBinary(
+                            binary.operator(), left, ExpressionBinder.createRow(ExpressionBinder.expandRecord(row))));
+        }
+        Scalar right = expressions.bind(binary.right());
+        try {
+            return createBinary(binary.operator(), left, right);
+        } catch (SqlException e) {
+            throw binder.isInStatementText() ? e.withPosition(binary.position().toErrorPosition()) : e;
+        }
+    }
+
+    Scalar createBinary(String operator, Scalar left, Scalar right) {
+        if (!isRow(left) || !isRow(right) || !COMPARISON_OPERATORS.contains(operator)) {
+            return coercions.fold(coercions.createOperator(operator, left, right));
+        }
+        List<Call> comparisons = compareFields(operator, left.getOperands(), right.getOperands());
+        return switch (operator) {
+            case "=" -> Construct.createAnd(List.copyOf(comparisons));
+            case "<>" -> Construct.createOr(List.copyOf(comparisons));
+            default ->
+                Construct.createRowComparison(
+                        operator, comparisons, compareFields("=", left.getOperands(), right.getOperands()));
+        };
+    }
+
+    private static boolean isRow(Scalar value) {
+        return Construct.hasKind(value, Construct.Kind.ROW);
+    }
+
+    private List<Call> compareFields(String operator, List<Scalar> left, List<Scalar> right) {
+        if (left.size() != right.size() || left.isEmpty()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        return IntStream.range(0, left.size())
+                .mapToObj(i -> coercions.createOperator(operator, left.get(i), right.get(i)))
+                .toList();
+    }
+
+    Scalar bindDistinctTest(Expression.IsDistinct test) {
+        Scalar left = expressions.bind(test.left());
+        Scalar right = expressions.bind(test.right());
+        if (test.left() instanceof Expression.NullLiteral || test.right() instanceof Expression.NullLiteral) {
+            return Construct.createNot(
+                    Construct.createNullTest(test.left() instanceof Expression.NullLiteral ? right : left, false));
+        }
+        List<Call> equalities = isRow(left) && isRow(right)
+                ? compareFields("=", left.getOperands(), right.getOperands())
+                : List.of(coercions.createOperator("=", left, right));
+        return Construct.createOr(
+                equalities.stream().map(Construct::createDistinctTest).toList());
+    }
+
+    Scalar bindBetween(Expression.Between between) {
+        Scalar operand = expressions.bind(between.operand());
+        Scalar low = expressions.bind(between.low());
+        Scalar high = expressions.bind(between.high());
+        return coercions.share(
+                operand,
+                value -> between.symmetric()
+                        ? Construct.createOr(List.of(createRange(value, low, high), createRange(value, high, low)))
+                        : createRange(value, low, high));
+    }
+
+    private Scalar createRange(Scalar value, Scalar low, Scalar high) {
+        return Construct.createAnd(List.of(createBinary(">=", value, low), createBinary("<=", value, high)));
+    }
+
+    Scalar bindInList(Expression.InList list) {
+        Scalar operand = expressions.bind(list.operand());
+        List<Scalar> values = expressions.bindAll(list.values());
+        SqlType type = findListType(operand, values);
+        if (type == null) {
+            return coercions.share(
+                    operand,
+                    value -> Construct.createOr(values.stream()
+                            .map(element -> createBinary("=", value, element))
+                            .toList()));
+        }
+        return createQuantified(
+                "=", operand, coercions.createArray(type.arrayType(), coercions.coerceAll(values, type)), false);
+    }
+
+    /** Returns the element type if values can form an array, or null if each needs its own comparison. */
+    private static @Nullable SqlType findListType(Scalar operand, List<Scalar> values) {
+        if (values.size() == 1
+                || operand.getType().kind() == TypeKind.RECORD
+                || values.stream().anyMatch(value -> !value.getSlots().isEmpty())) {
+            return null;
+        }
+        try {
+            SqlType type = Coercions.findCommonType(Source.concatenate(List.of(operand), values), "IN")
+                    .withoutModifier();
+            boolean isCoercible =
+                    values.stream().allMatch(value -> Casts.find(value.getType(), type, CastContext.IMPLICIT) != null);
+            return isCoercible && type.arrayOid() != 0 ? type : null;
+        } catch (SqlException _) {
+            return null;
+        }
+    }
+
+    Scalar bindQuantifiedArray(Expression.QuantifiedArray test) {
+        return createQuantified(
+                test.operator(), expressions.bind(test.left()), expressions.bind(test.array()), test.isAll());
+    }
+
+    private Scalar createQuantified(String operator, Scalar left, Scalar array, boolean isAll) {
+        SqlType arrayType = array.getType();
+        if (!arrayType.isArray() && !arrayType.isUnknown()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        SqlType elementType = arrayType.isArray() ? arrayType.elementType() : arrayType;
+        Call comparison =
+                requireBoolean(coercions.createOperator(operator, left, new Scalar.Constant(elementType, null)));
+        SqlType comparedType = comparison.getOperand(1).getType();
+        Scalar list = comparedType.isSameAs(elementType)
+                ? array
+                : coercions.coerce(array, comparedType.arrayType(), CastContext.IMPLICIT);
+        return new Quantified(
+                comparison.getOperand(0), list, List.of(comparison), false, isAll, binder.allocateState());
+    }
+
+    private static Call requireBoolean(Call comparison) {
+        if (!comparison.getType().isSameAs(Types.BOOL)) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL requires operator to yield boolean");
+        }
+        return comparison;
+    }
+
+    Scalar bindQuantifiedSubquery(Expression.QuantifiedSubquery test) {
+        Scalar left = expressions.bind(test.left());
+        SubqueryBinder subquery = new SubqueryBinder(expressions, test.query());
+        List<Scalar> columns = subquery.getValues();
+        boolean isRow = test.left() instanceof Expression.Row;
+        List<Scalar> fields = isRow ? left.getOperands() : List.of(left);
+        if (fields.size() != columns.size()) {
+            throw Binder.createError(
+                    SqlState.SYNTAX_ERROR,
+                    "subquery has too %s columns",
+                    fields.size() < columns.size() ? "many" : "few");
+        }
+        if (!isRow) {
+            Call comparison = requireBoolean(coercions.createOperator(test.operator(), left, columns.getFirst()));
+            return new Quantified(
+                    comparison.getOperand(0),
+                    subquery.createList(comparison.getOperand(1)),
+                    List.of(comparison),
+                    false,
+                    test.isAll(),
+                    binder.allocateState());
+        }
+        boolean isNegated = test.operator().equals("<>");
+        if (!isNegated && !test.operator().equals("=")) {
+            throw SqlException.unsupported(
+                    "the operator " + test.operator() + " between a row and ANY or ALL of a subquery");
+        }
+        List<Call> equalities = compareFields("=", fields, columns);
+        Scalar membership = new Quantified(
+                collectOperands(equalities, 0),
+                subquery.createList(collectOperands(equalities, 1)),
+                equalities,
+                true,
+                test.isAll() != isNegated,
+                binder.allocateState());
+        return isNegated ? Construct.createNot(membership) : membership;
+    }
+
+    private static Scalar collectOperands(List<Call> comparisons, int side) {
+        return ExpressionBinder.createRow(comparisons.stream()
+                .map(comparison -> new NamedValue("", comparison.getOperand(side)))
+                .toList());
+    }
+}

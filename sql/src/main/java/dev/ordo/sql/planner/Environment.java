@@ -1,0 +1,47 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.function.FunctionRegistry;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Map;
+
+/** What plans depend on: one version of the catalog and the site's built-in objects. Thread-safe. */
+public final class Environment {
+    private final Catalog catalog;
+    private final FunctionRegistry functions;
+    private final SiteObjects siteObjects;
+    private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
+    private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
+
+    public Environment(Catalog catalog, FunctionRegistry functions, SiteObjects siteObjects) {
+        this.catalog = catalog;
+        this.functions = functions;
+        this.siteObjects = siteObjects;
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    FunctionRegistry getFunctions() {
+        return functions;
+    }
+
+    SiteObjects getSiteObjects() {
+        return siteObjects;
+    }
+
+    public TableLayout getLayout(Table table) {
+        return layouts.computeIfAbsent(table, TableLayout::new);
+    }
+
+    /** Returns the writer of a table of the catalog. */
+    public TableWriter getWriter(Table table) {
+        return writers.computeIfAbsent(table, _ -> TableCompiler.compileWriter(this, table, true));
+    }
+}

@@ -1,0 +1,405 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.ast.SortKey;
+import dev.ordo.sql.ast.SourcePosition;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the expressions of one clause. */
+final class ExpressionBinder {
+    private static final int MAX_EXPRESSION_SIZE = 1_000_000;
+
+    final Binder binder;
+    final Scope scope;
+    final String clauseName;
+    private final Coercions coercions;
+
+    ExpressionBinder(Binder binder, Scope scope, String clauseName) {
+        this.binder = binder;
+        this.scope = scope;
+        this.clauseName = clauseName;
+        this.coercions = binder.coercions;
+    }
+
+    Scalar bind(Expression expression) {
+        Scalar value = binder.descend(1, () -> bindNode(expression));
+        if (value.getSize() > MAX_EXPRESSION_SIZE) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX, "expression exceeds maxNodeCount=" + MAX_EXPRESSION_SIZE);
+        }
+        return value;
+    }
+
+    List<Scalar> bindAll(List<Expression> expressions) {
+        List<Scalar> values = new ArrayList<>(expressions.size());
+        for (Expression expression : expressions) {
+            values.add(bind(expression));
+        }
+        return values;
+    }
+
+    /** Binds a value that has to have a type. */
+    Scalar bindTyped(Expression expression) {
+        return coercions.resolveUnknown(bind(expression));
+    }
+
+    /** Returns the conjuncts of the clause, which may be absent. */
+    List<Scalar> bindConjuncts(@Nullable Expression condition) {
+        return condition == null ? List.of() : Source.splitConjuncts(bindCondition(condition, clauseName));
+    }
+
+    Scalar bindCondition(Expression condition, String constructName) {
+        return coercions.toCondition(bind(condition), constructName);
+    }
+
+    Ordering bindSortKey(SortKey key) {
+        return createOrdering(bindTyped(key.expression()), key.descending(), key.nullsFirst());
+    }
+
+    /** Raises 42883 if the type of value has no order. */
+    static Ordering createOrdering(Scalar value, boolean isDescending, boolean isNullsFirst) {
+        if (!Values.isComparable(value.getType())) {
+            throw Binder.createError(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "could not identify an equality operator for type %s",
+                    value.getType().displayName());
+        }
+        return new Ordering(value, isDescending, isNullsFirst);
+    }
+
+    private Scalar bindNode(Expression expression) {
+        return switch (expression) {
+            case Expression.NullLiteral _ -> new Scalar.Constant(Types.UNKNOWN, null);
+            case Expression.BooleanLiteral literal -> new Scalar.Constant(Types.BOOL, literal.value());
+            case Expression.IntegerLiteral(long value) ->
+                new Scalar.Constant(value == (int) value ? Types.INT4 : Types.INT8, value);
+            case Expression.NumericLiteral literal ->
+                new Scalar.Constant(
+                        Types.NUMERIC, TextFormat.parse(Types.NUMERIC, literal.text(), ConstantContext.INSTANCE));
+            case Expression.StringLiteral literal -> new Scalar.Constant(Types.UNKNOWN, literal.value());
+            case Expression.Parameter parameter -> bindParameter(parameter.number());
+            case Expression.ColumnReference reference -> bindColumn(reference);
+            case Expression.Star star -> createRow(expandStar(star));
+            case Expression.Unary unary -> bindUnary(unary);
+            case Expression.Binary binary -> new ComparisonBinder(this).bindBinary(binary);
+            case Expression.And and -> Construct.createAnd(bindConditions(and.operands(), "AND"));
+            case Expression.Or or -> Construct.createOr(bindConditions(or.operands(), "OR"));
+            case Expression.Not not -> Construct.createNot(bindCondition(not.operand(), "NOT"));
+            case Expression.IsNull test -> Construct.createNullTest(bind(test.operand()), test.negated());
+            case Expression.IsBoolean test ->
+                negateIf(
+                        test.negated(), Construct.createBooleanTest(bindCondition(test.operand(), "IS"), test.value()));
+            case Expression.IsDistinct test ->
+                negateIf(test.negated(), new ComparisonBinder(this).bindDistinctTest(test));
+            case Expression.Between between ->
+                negateIf(between.negated(), new ComparisonBinder(this).bindBetween(between));
+            case Expression.InList list -> negateIf(list.negated(), new ComparisonBinder(this).bindInList(list));
+            case Expression.QuantifiedArray test -> new ComparisonBinder(this).bindQuantifiedArray(test);
+            case Expression.QuantifiedSubquery test -> new ComparisonBinder(this).bindQuantifiedSubquery(test);
+            case Expression.Exists exists -> new SubqueryBinder(this, exists.query()).createExists();
+            case Expression.ScalarSubquery subquery -> new SubqueryBinder(this, subquery.query()).createScalar();
+            case Expression.ArraySubquery subquery -> new SubqueryBinder(this, subquery.query()).createArray();
+            case Expression.ArrayConstructor array -> bindArray(array, null);
+            case Expression.Row row -> bindRow(row);
+            case Expression.Subscript subscript -> bindSubscript(subscript);
+            case Expression.Slice slice ->
+                Construct.createSlice(
+                        requireArray(bind(slice.operand())),
+                        bindIndex(slice.lower(), Integer.MIN_VALUE),
+                        bindIndex(slice.upper(), Integer.MAX_VALUE));
+            case Expression.FieldSelection selection ->
+                selection.field() == null
+                        ? bind(selection.operand())
+                        : selectField(bind(selection.operand()), selection.field());
+            case Expression.Cast cast -> bindCast(cast);
+            case Expression.Case choice ->
+                choice.operand() == null
+                        ? bindCase(choice, null)
+                        : coercions.share(bindTyped(choice.operand()), operand -> bindCase(choice, operand));
+            case Expression.FunctionCall call -> new FunctionBinder(this, call).bind();
+            case Expression.Default _ ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+            case Expression.NamedArgument _ ->
+                throw SqlException.unsupported("a named argument of a built-in function");
+        };
+    }
+
+    private List<Scalar> bindConditions(List<Expression> conditions, String constructName) {
+        return bindAll(conditions).stream()
+                .map(condition -> coercions.toCondition(condition, constructName))
+                .toList();
+    }
+
+    private static Scalar negateIf(boolean isNegated, Scalar condition) {
+        return isNegated ? Construct.createNot(condition) : condition;
+    }
+
+    private Scalar bindParameter(int number) {
+        if (number < 1 || number > binder.parameterTypes.size() || !binder.isInStatementText()) {
+            throw Binder.createError(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
+        }
+        return new Scalar.Parameter(binder.parameterTypes.get(number - 1), number - 1);
+    }
+
+    private Scalar bindColumn(Expression.ColumnReference reference) {
+        Variables variables = binder.variables;
+        Scalar variable = variables == null || reference.schema() != null
+                ? null
+                : variables.findVariable(reference.table(), reference.name());
+        Variables.Precedence precedence = variables == null ? Variables.Precedence.COLUMN : variables.getPrecedence();
+        if (variable != null && precedence == Variables.Precedence.VARIABLE) {
+            return variable;
+        }
+        NamedValue column = scope.findColumn(reference);
+        if (column != null) {
+            if (variable != null && precedence == Variables.Precedence.ERROR) {
+                throw Scope.createAmbiguity(reference)
+                        .withDetail("It could refer to either a PL/pgSQL variable or a table column.");
+            }
+            return binder.readColumn(column);
+        }
+        if (variable != null) {
+            return variable;
+        }
+        String tableName = reference.table();
+        Scope.RangeVariable relation =
+                scope.findVariable(reference.schema(), tableName == null ? reference.name() : tableName);
+        if (tableName == null && relation != null) {
+            return bindWholeRow(relation);
+        }
+        if (tableName != null && relation == null) {
+            throw createMissingRelation(tableName, reference.position());
+        }
+        String name = tableName == null ? '"' + reference.name() + '"' : tableName + "." + reference.name();
+        throw Binder.createError(SqlState.UNDEFINED_COLUMN, "column %s does not exist", name)
+                .withPosition(reference.position().toErrorPosition());
+    }
+
+    private static SqlException createMissingRelation(String name, SourcePosition position) {
+        return Binder.createError(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", name)
+                .withPosition(position.toErrorPosition());
+    }
+
+    private Scalar bindWholeRow(Scope.RangeVariable relation) {
+        relation.columns().forEach(binder::readColumn);
+        if (relation.isScalar()) {
+            return relation.columns().getFirst().value();
+        }
+        Scalar row = createRow(relation.columns());
+        if (!relation.isNullable()) {
+            return row;
+        }
+        // The row is null where an outer join has extended it. A table's key tells that apart from a row of nulls.
+        Source.TableRows table = relation.table();
+        if (table != null) {
+            return Construct.createNullGuard(
+                    binder.readColumn(
+                            new NamedValue("", new Scalar.Slot(Types.BYTEA, table.getKeySlot(), relation.name()))),
+                    row);
+        }
+        return Construct.createCase(
+                row.getType(),
+                List.of(Construct.createNullTest(row, false), new Scalar.Constant(row.getType(), null), row));
+    }
+
+    static Scalar createRow(List<NamedValue> fields) {
+        return Construct.createList(
+                SqlType.createRecord(fields.stream()
+                        .map(field ->
+                                new SqlType.Field(field.name(), field.value().getType()))
+                        .toList()),
+                NamedValue.getValues(fields));
+    }
+
+    private Scalar bindRow(Expression.Row row) {
+        List<NamedValue> fields = new ArrayList<>();
+        for (NamedValue field : bindItems(
+                row.fields().stream().map(field -> new SelectItem(field, null)).toList())) {
+            fields.add(field.withName("f" + (fields.size() + 1)));
+        }
+        return createRow(fields);
+    }
+
+    /** Binds a SELECT or RETURNING list. */
+    List<NamedValue> bindItems(List<SelectItem> items) {
+        List<NamedValue> columns = new ArrayList<>();
+        for (SelectItem item : items) {
+            Expression expression = item.expression();
+            if (expression instanceof Expression.Star star) {
+                columns.addAll(expandStar(star));
+            } else if (expression instanceof Expression.FieldSelection selection && selection.field() == null) {
+                columns.addAll(expandRecord(bind(selection.operand())));
+            } else {
+                Scalar value = bind(expression);
+                NamedValue origin =
+                        expression instanceof Expression.ColumnReference reference && value instanceof Scalar.Slot
+                                ? scope.findColumn(reference)
+                                : null;
+                String name = item.alias() != null ? item.alias() : ColumnNames.deriveName(expression);
+                columns.add(origin == null ? new NamedValue(name, value) : origin.withName(name));
+            }
+        }
+        return columns;
+    }
+
+    private List<NamedValue> expandStar(Expression.Star star) {
+        String tableName = star.table();
+        List<NamedValue> columns = scope.columns;
+        if (tableName != null) {
+            Scope.RangeVariable relation = scope.findVariable(star.schema(), tableName);
+            if (relation == null) {
+                Scalar variable = binder.variables == null ? null : binder.variables.findVariable(null, tableName);
+                if (variable == null) {
+                    throw createMissingRelation(tableName, star.position());
+                }
+                return expandRecord(variable);
+            }
+            columns = relation.columns();
+        } else if (scope.variables.isEmpty()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+        }
+        columns.forEach(binder::readColumn);
+        if (binder.isInStatementText()) {
+            binder.starExpansions.put(
+                    star.position().offset(),
+                    columns.stream().map(this::qualifyColumn).collect(Collectors.joining(", ")));
+        }
+        return columns;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private String qualifyColumn(NamedValue column) {
+        for (Scope.RangeVariable relation : scope.variables) {
+            if (!relation.name().isEmpty() && relation.columns().stream().anyMatch(candidate -> candidate == column)) {
+                return Identifiers.quote(relation.name()) + "." + Identifiers.quote(column.name());
+            }
+        }
+        return Identifiers.quote(column.name());
+    }
+
+    static List<NamedValue> expandRecord(Scalar record) {
+        List<SqlType.Field> fields = record.getType().fields();
+        if (fields.isEmpty()) {
+            throw Binder.createError(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "type %s is not composite, or its fields are unknown",
+                    record.getType().displayName());
+        }
+        return IntStream.range(0, fields.size())
+                .mapToObj(i -> new NamedValue(fields.get(i).name(), Construct.createFieldSelection(record, i)))
+                .toList();
+    }
+
+    private static Scalar selectField(Scalar record, String fieldName) {
+        NamedValue field = Scope.findColumn(expandRecord(record), Expression.ColumnReference.of(fieldName));
+        if (field == null) {
+            throw Binder.createError(
+                    SqlState.UNDEFINED_COLUMN, "could not identify column \"%s\" in record data type", fieldName);
+        }
+        return field.value();
+    }
+
+    private Scalar bindUnary(Expression.Unary unary) {
+        Scalar operand = bind(unary.operand());
+        ResolvedFunction function =
+                binder.environment.getFunctions().resolvePrefixOperator(unary.operator(), operand.getType());
+        return coercions.fold(new Call(function, coercions.coerceArguments(function, List.of(operand))));
+    }
+
+    private Scalar bindCast(Expression.Cast cast) {
+        SqlType type = binder.resolveType(cast.type());
+        if (cast.operand() instanceof Expression.ArrayConstructor array && type.isArray()) {
+            return bindArray(array, type);
+        }
+        return coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT);
+    }
+
+    private Scalar bindArray(Expression.ArrayConstructor array, @Nullable SqlType castType) {
+        List<Scalar> elements = bindAll(array.elements());
+        if (elements.stream().anyMatch(element -> element.getType().isArray())) {
+            throw SqlException.unsupported("a multidimensional array");
+        }
+        if (castType != null) {
+            return coercions.createArray(
+                    castType,
+                    elements.stream()
+                            .map(element -> coercions.coerce(element, castType.elementType(), CastContext.EXPLICIT))
+                            .toList());
+        }
+        if (elements.isEmpty()) {
+            throw new SqlException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+        }
+        SqlType elementType = Coercions.findCommonType(elements, "ARRAY");
+        return coercions.createArray(elementType.arrayType(), coercions.coerceAll(elements, elementType));
+    }
+
+    private Scalar bindSubscript(Expression.Subscript subscript) {
+        Scalar operand = bind(subscript.operand());
+        if (operand.getType().kind() == TypeKind.JSONB) {
+            Scalar step = coercions.coerce(bindTyped(subscript.index()), Types.TEXT, CastContext.ASSIGNMENT);
+            return coercions.createOperator(
+                    "#>", operand, coercions.createArray(Types.TEXT.arrayType(), List.of(step)));
+        }
+        return Construct.createSubscript(requireArray(operand), bindIndex(subscript.index(), 0));
+    }
+
+    private static Scalar requireArray(Scalar value) {
+        if (!value.getType().isArray()) {
+            throw Binder.createError(
+                    SqlState.DATATYPE_MISMATCH,
+                    "cannot subscript type %s because it does not support subscripting",
+                    value.getType().displayName());
+        }
+        return value;
+    }
+
+    private Scalar bindIndex(@Nullable Expression index, long defaultValue) {
+        return index == null
+                ? new Scalar.Constant(Types.INT4, defaultValue)
+                : coercions.toArgument(bind(index), Types.INT4, "an array subscript");
+    }
+
+    private Scalar bindCase(Expression.Case choice, @Nullable Scalar operand) {
+        List<Scalar> conditions = new ArrayList<>();
+        List<Scalar> results = new ArrayList<>();
+        for (Expression.WhenClause clause : choice.whenClauses()) {
+            conditions.add(
+                    operand == null
+                            ? bindCondition(clause.condition(), "CASE/WHEN")
+                            : new ComparisonBinder(this).createBinary("=", operand, bind(clause.condition())));
+            results.add(bind(clause.result()));
+        }
+        // ELSE comes first in the choice of the type, as in PostgreSQL.
+        results.addFirst(
+                choice.elseResult() == null ? new Scalar.Constant(Types.UNKNOWN, null) : bind(choice.elseResult()));
+        SqlType type = Coercions.findCommonType(results, "CASE");
+        List<Scalar> coerced = coercions.coerceAll(results, type);
+        List<Scalar> branches = new ArrayList<>();
+        for (int i = 0; i < conditions.size(); i++) {
+            branches.add(conditions.get(i));
+            branches.add(coerced.get(i + 1));
+        }
+        branches.add(coerced.getFirst());
+        return Construct.createCase(type, branches);
+    }
+}

@@ -1,0 +1,379 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.FromItem.JoinType;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.catalog.SystemRelation;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Operators;
+import dev.ordo.sql.executor.ProjectSet;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.planner.Scope.RangeVariable;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the items of one FROM clause. */
+final class FromBinder {
+    private static final double VIRTUAL_ROW_COUNT = 1000;
+
+    /** Some items of FROM: their rows and the names that they make visible. */
+    record BoundFrom(Source source, List<RangeVariable> variables, List<NamedValue> columns) {
+        static final BoundFrom EMPTY = new BoundFrom(Source.Planned.SINGLE_ROW, List.of(), List.of());
+
+        BoundFrom(Source source, RangeVariable variable) {
+            this(source, List.of(variable), variable.columns());
+        }
+
+        Scope createScope(Scope parent) {
+            return new Scope(parent, variables, columns);
+        }
+    }
+
+    private final Binder binder;
+    private final Scope outerScope;
+
+    FromBinder(Binder binder, Scope outerScope) {
+        this.binder = binder;
+        this.outerScope = outerScope;
+    }
+
+    /** Returns the cross join of first and items. */
+    BoundFrom bindItems(BoundFrom first, List<FromItem> items) {
+        BoundFrom result = first;
+        for (FromItem item : items) {
+            BoundFrom next = bindItem(item, result.createScope(outerScope));
+            result = result.variables.isEmpty()
+                    ? next
+                    : new BoundFrom(
+                            Source.InnerJoin.create(List.of(result.source, next.source), List.of()),
+                            combineVariables(result, next, JoinType.INNER),
+                            Source.concatenate(result.columns, next.columns));
+        }
+        return result;
+    }
+
+    private BoundFrom bindItem(FromItem item, Scope lateralScope) {
+        return binder.descend(1, () -> switch (item) {
+            case FromItem.Relation relation -> bindRelation(relation);
+            case FromItem.Subquery subquery ->
+                bindDerived(
+                        binder.queries.bindQuery(subquery.query(), subquery.isLateral() ? lateralScope : outerScope),
+                        "",
+                        null,
+                        subquery.alias());
+            case FromItem.Function function -> bindFunction(function, lateralScope);
+            case FromItem.Join join -> bindJoin(join, lateralScope);
+        });
+    }
+
+    private BoundFrom bindRelation(FromItem.Relation item) {
+        QualifiedName name = item.name();
+        CommonTableBinder.CommonTable commonTable =
+                name.schema() == null ? outerScope.findCommonTable(name.name()) : null;
+        if (commonTable != null) {
+            return bindDerived(commonTable.createReference(), name.name(), null, item.alias());
+        }
+        for (SiteObjects.Relation relation : binder.environment.getSiteObjects().relations()) {
+            if (relation.name().equals(name.name())
+                    && (name.schema() == null || name.schema().equals("pg_catalog"))) {
+                String relationName = relation.name();
+                List<Column> columns = relation.columns().stream()
+                        .map(column -> Column.of(0, column.name(), column.type()))
+                        .toList();
+                return bindDerived(
+                        scanVirtual(relationName, 0, columns, execution -> execution.readSiteRelation(relationName)),
+                        relationName,
+                        "pg_catalog",
+                        item.alias());
+            }
+        }
+        Relation relation = binder.catalog.getRelation(name, binder.searchPath);
+        binder.access.checkPrivilege(relation, Privilege.SELECT);
+        binder.addDependency(relation.oid(), 0);
+        if (binder.isInStatementText()) {
+            binder.relationOids.put(name.position().offset(), relation.oid());
+        }
+        String schemaName = binder.catalog.getSchema(relation.schemaOid()).name();
+        return switch (relation) {
+            case Table table -> bindTable(table, item.alias());
+            case View view -> bindDerived(expandView(view), name.name(), schemaName, item.alias());
+            case SystemRelation system ->
+                bindDerived(
+                        scanVirtual(
+                                name.name(),
+                                system.oid(),
+                                system.columns(),
+                                execution -> system.rowSource().getRows(execution.getCatalog())),
+                        name.name(),
+                        schemaName,
+                        item.alias());
+            case Sequence sequence ->
+                bindDerived(
+                        scanVirtual(
+                                name.name(),
+                                sequence.oid(),
+                                sequence.columns(),
+                                execution -> readCounter(sequence, execution)),
+                        name.name(),
+                        schemaName,
+                        item.alias());
+        };
+    }
+
+    private static List<@Nullable Object[]> readCounter(Sequence sequence, Execution execution) {
+        SequenceStore.Counter counter = SequenceStore.readCounter(execution.getTransaction(), sequence);
+        return List.<@Nullable Object[]>of(new @Nullable Object[] {counter.lastValue(), 0L, counter.isCalled()});
+    }
+
+    BoundFrom bindTable(Table table, FromItem.@Nullable Alias alias) {
+        Source.TableRows rows = new Source.TableRows(table, alias == null ? table.name() : alias.name(), binder);
+        binder.tableScanCount++;
+        String schemaName =
+                alias == null ? binder.catalog.getSchema(table.schemaOid()).name() : null;
+        return new BoundFrom(
+                rows,
+                new RangeVariable(rows.alias, schemaName, renameColumns(rows.columns, alias), rows, false, false));
+    }
+
+    private BoundQuery expandView(View view) {
+        BoundQuery query = binder.bindDefinition(
+                view,
+                view.searchPath(),
+                () -> binder.queries.bindQuery(Parser.parseQuery(view.queryText()), Scope.EMPTY));
+        List<NamedValue> columns = new ArrayList<>();
+        for (Column column : view.columns()) {
+            columns.add(new NamedValue(
+                    column.name(), query.columns().get(columns.size()).value(), view.oid(), column.id()));
+        }
+        return new BoundQuery(query.source(), columns);
+    }
+
+    private BoundQuery scanVirtual(
+            String name, int oid, List<Column> columns, Function<Execution, List<@Nullable Object[]>> rowSource) {
+        List<Scalar.Slot> slots = columns.stream()
+                .map(column -> binder.createSlot(column.type(), name + "." + column.name()))
+                .toList();
+        Plan plan =
+                Plan.create(new Operators.VirtualScan(name, Source.getIndexes(slots), rowSource), VIRTUAL_ROW_COUNT);
+        return new BoundQuery(
+                new Source.Planned(plan, Source.collectSlots(slots), new BitSet()),
+                IntStream.range(0, slots.size())
+                        .mapToObj(i -> new NamedValue(
+                                columns.get(i).name(),
+                                slots.get(i),
+                                oid,
+                                columns.get(i).id()))
+                        .toList());
+    }
+
+    private BoundFrom bindDerived(
+            BoundQuery query, String name, @Nullable String schemaName, FromItem.@Nullable Alias alias) {
+        BoundQuery projected = query.project(binder);
+        return new BoundFrom(
+                projected.source(),
+                new RangeVariable(
+                        alias == null ? name : alias.name(),
+                        alias == null ? schemaName : null,
+                        renameColumns(projected.columns(), alias),
+                        null,
+                        false,
+                        false));
+    }
+
+    private static List<NamedValue> renameColumns(List<NamedValue> columns, FromItem.@Nullable Alias alias) {
+        return alias == null ? columns : renameColumns(columns, alias.name(), alias.columnNames());
+    }
+
+    static List<NamedValue> renameColumns(List<NamedValue> columns, String relationName, List<String> names) {
+        if (names.size() > columns.size()) {
+            throw Binder.createError(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "table \"%s\" has %d columns available but %d columns specified",
+                    relationName,
+                    columns.size(),
+                    names.size());
+        }
+        return IntStream.range(0, columns.size())
+                .mapToObj(i -> i < names.size() ? columns.get(i).withName(names.get(i)) : columns.get(i))
+                .toList();
+    }
+
+    private BoundFrom bindFunction(FromItem.Function item, Scope lateralScope) {
+        Expression.FunctionCall call = item.call();
+        String functionName = call.name().name();
+        FromItem.Alias alias = item.alias();
+        ExpressionBinder expressions = new ExpressionBinder(binder, lateralScope, "functions in FROM");
+        List<Expression.FunctionCall> calls =
+                functionName.equals("unnest") && call.arguments().size() > 1
+                        ? call.arguments().stream()
+                                .map(argument -> new Expression.FunctionCall(call.name(), List.of(argument)))
+                                .toList()
+                        : List.of(call);
+        List<ProjectSet.SetCall> setCalls = new ArrayList<>();
+        List<Scalar> values = new ArrayList<>();
+        for (Expression.FunctionCall each : calls) {
+            values.add(bindFunctionValue(expressions, each, alias, setCalls));
+        }
+        Scalar.Slot ordinality = binder.createSlot(Types.INT8, "ordinality");
+        Source source = SelectBlock.expandSets(binder, Source.Planned.SINGLE_ROW, setCalls, ordinality.getIndex());
+        String columnName = functionName.contains("_array_elements")
+                ? "value"
+                : alias != null && calls.size() == 1 ? alias.name() : functionName;
+        BoundQuery results = new BoundQuery(
+                        source,
+                        values.stream()
+                                .map(value -> new NamedValue(columnName, value))
+                                .toList())
+                .project(binder);
+        List<NamedValue> columns = new ArrayList<>();
+        for (NamedValue result : results.columns()) {
+            columns.addAll(
+                    result.value().getType().kind() == TypeKind.RECORD
+                            ? ExpressionBinder.expandRecord(result.value())
+                            : List.of(result));
+        }
+        boolean isScalar =
+                values.size() == 1 && values.getFirst().getType().kind() != TypeKind.RECORD && !item.withOrdinality();
+        if (item.withOrdinality()) {
+            columns.add(new NamedValue(
+                    "ordinality", setCalls.isEmpty() ? new Scalar.Constant(Types.INT8, 1L) : ordinality));
+        }
+        BoundQuery query = new BoundQuery(results.source(), columns).project(binder);
+        return new BoundFrom(
+                query.source(),
+                new RangeVariable(
+                        alias == null ? functionName : alias.name(),
+                        null,
+                        renameColumns(query.columns(), alias),
+                        null,
+                        false,
+                        isScalar));
+    }
+
+    /** Returns the value of call for one row, and adds call to setCalls if it returns a set. */
+    private Scalar bindFunctionValue(
+            ExpressionBinder expressions,
+            Expression.FunctionCall call,
+            FromItem.@Nullable Alias alias,
+            List<ProjectSet.SetCall> setCalls) {
+        FunctionBinder function = new FunctionBinder(expressions, call);
+        FunctionBinder.Invocation invocation;
+        if (alias != null && !alias.columnTypes().isEmpty()) {
+            invocation = function.resolveWithShape(SqlType.createRecord(IntStream.range(
+                            0, alias.columnTypes().size())
+                    .mapToObj(i -> new SqlType.Field(
+                            alias.columnNames().get(i),
+                            binder.resolveType(alias.columnTypes().get(i))))
+                    .toList()));
+        } else if (function.mayReturnSet()) {
+            invocation = function.resolve(false);
+        } else {
+            return function.bind();
+        }
+        if (!invocation.isSetReturning()) {
+            return new Call(invocation.function(), invocation.arguments());
+        }
+        Scalar.Slot slot = binder.createSlot(
+                invocation.function().returnType(), call.name().name());
+        setCalls.add(new ProjectSet.SetCall(invocation.function(), invocation.arguments(), slot.getIndex()));
+        return slot;
+    }
+
+    private BoundFrom bindJoin(FromItem.Join join, Scope lateralScope) {
+        BoundFrom left = bindItem(join.left(), lateralScope);
+        BoundFrom right = bindItem(join.right(), left.createScope(lateralScope));
+        JoinType type = join.type();
+        if ((type == JoinType.RIGHT || type == JoinType.FULL)
+                && right.source.dependencies.intersects(left.source.outputs)) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+        }
+        List<RangeVariable> variables = combineVariables(left, right, type);
+        List<NamedValue> columns = Source.concatenate(left.columns, right.columns);
+        List<Scalar> conditions = new ArrayList<>(
+                new ExpressionBinder(binder, new Scope(outerScope, variables, columns), "JOIN conditions")
+                        .bindConjuncts(join.condition()));
+        List<String> usingNames = join.isNatural()
+                ? left.columns.stream()
+                        .map(NamedValue::name)
+                        .filter(name -> right.columns.stream()
+                                .anyMatch(column -> column.name().equals(name)))
+                        .toList()
+                : join.usingColumns();
+        List<NamedValue> mergedColumns = new ArrayList<>();
+        for (String name : usingNames) {
+            NamedValue leftColumn = getUsingColumn(left, name, "left");
+            NamedValue rightColumn = getUsingColumn(right, name, "right");
+            List<Scalar> values = List.of(binder.readColumn(leftColumn), binder.readColumn(rightColumn));
+            SqlType commonType = Coercions.findCommonType(values, "JOIN/USING");
+            conditions.add(binder.coercions.createOperator("=", values.get(0), values.get(1)));
+            List<Scalar> coerced = binder.coercions.coerceAll(values, commonType);
+            mergedColumns.add(
+                    type == JoinType.FULL
+                            ? new NamedValue(name, Construct.createCoalesce(commonType, coerced))
+                            : type == JoinType.RIGHT
+                                    ? rightColumn.withValue(coerced.get(1))
+                                    : leftColumn.withValue(coerced.get(0)));
+        }
+        columns.removeIf(column -> usingNames.contains(column.name()));
+        Source source = switch (type) {
+            case INNER -> Source.InnerJoin.create(List.of(left.source, right.source), conditions);
+            case LEFT, FULL -> new Source.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
+            case RIGHT -> new Source.OuterJoin(right.source, left.source, conditions, false);
+        };
+        return new BoundFrom(source, variables, Source.concatenate(mergedColumns, columns));
+    }
+
+    private static NamedValue getUsingColumn(BoundFrom side, String name, String sideName) {
+        NamedValue column = Scope.findColumn(side.columns, Expression.ColumnReference.of(name));
+        if (column == null) {
+            throw Binder.createError(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" specified in USING clause does not exist in %s table",
+                    name,
+                    sideName);
+        }
+        return column;
+    }
+
+    private static List<RangeVariable> combineVariables(BoundFrom left, BoundFrom right, JoinType type) {
+        List<RangeVariable> variables = new ArrayList<>();
+        left.variables.forEach(variable ->
+                variables.add(type == JoinType.RIGHT || type == JoinType.FULL ? variable.makeNullable() : variable));
+        for (RangeVariable variable : right.variables) {
+            for (RangeVariable other : left.variables) {
+                boolean isInOtherSchema = variable.schemaName() != null
+                        && other.schemaName() != null
+                        && !variable.schemaName().equals(other.schemaName());
+                if (variable.name().equals(other.name()) && !variable.name().isEmpty() && !isInOtherSchema) {
+                    throw Binder.createError(
+                            SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", variable.name());
+                }
+            }
+            variables.add(type == JoinType.LEFT || type == JoinType.FULL ? variable.makeNullable() : variable);
+        }
+        return variables;
+    }
+}

@@ -1,0 +1,333 @@
+package dev.ordo.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.AggregateCall;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.StatefulFunctions;
+import dev.ordo.sql.function.FunctionBody;
+import dev.ordo.sql.function.FunctionDefinition;
+import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one call of a scalar, aggregate, window or set-returning function. */
+final class FunctionBinder {
+    /** A resolved function with its coerced arguments. */
+    record Invocation(ResolvedFunction function, List<Scalar> arguments) {
+        boolean isSetReturning() {
+            return function.body() instanceof RoutineBody body
+                    ? body.routine().returnsSet()
+                    : function.body() instanceof FunctionBody.SetReturning;
+        }
+    }
+
+    private final ExpressionBinder expressions;
+    private final Binder binder;
+    private final Coercions coercions;
+    private final Expression.FunctionCall call;
+    private final String name;
+    private final List<Routine> routines;
+
+    FunctionBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
+        this.expressions = expressions;
+        this.binder = expressions.binder;
+        this.coercions = binder.coercions;
+        this.call = call;
+        this.name = call.name().name();
+        this.routines = binder.catalog.getRoutines(call.name(), binder.searchPath);
+    }
+
+    Scalar bind() {
+        if (call.window() != null) {
+            return getBlock(SelectBlock.Position::allowsWindows, SqlState.WINDOWING_ERROR, "window functions")
+                    .windows
+                    .bindCall(expressions, call, this);
+        }
+        if (routines.isEmpty() && binder.environment.getFunctions().isAggregate(name)) {
+            return bindAggregate();
+        }
+        if (call.isStar()
+                || call.isDistinct()
+                || call.filter() != null
+                || !call.orderBy().isEmpty()) {
+            resolve(false);
+            throw Binder.createError(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "aggregate syntax specified, but %s is not an aggregate function",
+                    name);
+        }
+        Scalar construct = routines.isEmpty() ? bindConstruct() : null;
+        if (construct != null) {
+            return construct;
+        }
+        Invocation invocation = resolve(false);
+        if (invocation.function.body() instanceof FunctionBody.Aggregate) {
+            return bindAggregate();
+        }
+        if (invocation.isSetReturning()) {
+            return getBlock(SelectBlock.Position::allowsSets, SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
+                    .addSetCall(invocation);
+        }
+        return coercions.fold(new Call(invocation.function, invocation.arguments));
+    }
+
+    /** Returns whether some overload returns a set. */
+    boolean mayReturnSet() {
+        return binder.environment.getFunctions().isSetReturning(name)
+                || routines.stream().anyMatch(Routine::returnsSet);
+    }
+
+    private SelectBlock getBlock(Predicate<SelectBlock.Position> isAllowed, SqlState state, String kindName) {
+        SelectBlock block = expressions.scope.block;
+        if (block == null || !isAllowed.test(block.position)) {
+            throw Binder.createError(
+                    state,
+                    "%s are not allowed in %s",
+                    kindName,
+                    block != null && block.position.isArgument()
+                            ? "the arguments of an aggregate or window function"
+                            : expressions.clauseName);
+        }
+        return block;
+    }
+
+    /** Binds the constructs that only look like calls, or returns null. */
+    private @Nullable Scalar bindConstruct() {
+        int argumentCount = call.arguments().size();
+        if (argumentCount > 0 && (name.equals("coalesce") || name.equals("greatest") || name.equals("least"))) {
+            List<Scalar> values = expressions.bindAll(call.arguments());
+            SqlType type = Coercions.findCommonType(values, name.toUpperCase(Locale.ROOT));
+            return name.equals("coalesce")
+                    ? Construct.createCoalesce(type, coercions.coerceAll(values, type))
+                    : Construct.createExtremum(type, coercions.coerceAll(values, type), name.equals("greatest"));
+        }
+        if (argumentCount == 2 && name.equals("nullif")) {
+            List<Scalar> values = expressions.bindAll(call.arguments());
+            return Construct.createNullIf(coercions.createOperator("=", values.get(0), values.get(1)));
+        }
+        if (WindowBinder.isWindowFunction(name)) {
+            throw Binder.createError(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
+        }
+        SqlType castType = argumentCount == 1
+                        && binder.environment.getFunctions().getOverloads(name).isEmpty()
+                ? Types.findByName(name)
+                : null;
+        return castType == null
+                ? null
+                : coercions.coerce(expressions.bind(call.arguments().getFirst()), castType, CastContext.EXPLICIT);
+    }
+
+    private Scalar bindAggregate() {
+        SelectBlock ownBlock = expressions.scope.block;
+        AggregateCall aggregate = ownBlock == null
+                ? createAggregateCall()
+                : ownBlock.bindAt(SelectBlock.Position.AGGREGATE_ARGUMENT, this::createAggregateCall);
+        // An aggregate belongs to the innermost query whose columns it reads.
+        BitSet slots = Source.collectSlots(aggregate.getExpressions());
+        for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
+            if (Source.collectSlots(NamedValue.getValues(scope.columns)).intersects(slots)) {
+                if (scope.block != null && scope.block.position.allowsAggregates()) {
+                    return scope.block.addAggregate(aggregate);
+                }
+                if (scope.block != ownBlock) {
+                    throw new SqlException(
+                            SqlState.GROUPING_ERROR,
+                            "aggregate functions are not allowed in this clause of the query whose columns they read");
+                }
+                break;
+            }
+        }
+        return getBlock(SelectBlock.Position::allowsAggregates, SqlState.GROUPING_ERROR, "aggregate functions")
+                .addAggregate(aggregate);
+    }
+
+    AggregateCall createAggregateCall() {
+        if (call.arguments().isEmpty() && !call.isStar() && name.equals("count")) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+        }
+        Invocation invocation = resolve(false);
+        if (!(invocation.function.body() instanceof FunctionBody.Aggregate)) {
+            throw Binder.createError(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "OVER specified, but %s is not a window function nor an aggregate function",
+                    name);
+        }
+        List<Ordering> order =
+                call.orderBy().stream().map(expressions::bindSortKey).toList();
+        if (call.isDistinct()) {
+            invocation.arguments.forEach(argument -> ExpressionBinder.createOrdering(argument, false, false));
+            if (!call.orderBy().stream().allMatch(key -> call.arguments().contains(key.expression()))) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
+        }
+        Scalar filter = call.filter() == null ? null : expressions.bindCondition(call.filter(), "FILTER");
+        return new AggregateCall(
+                invocation.function,
+                invocation.arguments,
+                call.isDistinct(),
+                order,
+                filter,
+                binder.createSlot(invocation.function.returnType(), name).getIndex());
+    }
+
+    /** Chooses the overload, of a procedure if isProcedure, and binds the arguments. */
+    Invocation resolve(boolean isProcedure) {
+        List<Scalar> arguments = new ArrayList<>();
+        List<String> argumentNames = new ArrayList<>();
+        for (Expression argument : call.arguments()) {
+            if (argument instanceof Expression.NamedArgument named && !routines.isEmpty()) {
+                argumentNames.add(named.name());
+                arguments.add(expressions.bind(named.value()));
+            } else if (!argumentNames.isEmpty()) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
+            } else {
+                arguments.add(expressions.bind(argument));
+            }
+        }
+        ResolvedFunction function = resolveOverload(arguments, argumentNames);
+        List<Scalar> coerced = coercions.coerceArguments(function, arguments);
+        if (!(function.body() instanceof RoutineBody body)) {
+            binder.isWriting |= StatefulFunctions.isWriting(name);
+            return new Invocation(function, coerced);
+        }
+        Routine routine = body.routine();
+        if (routine.isProcedure() != isProcedure) {
+            throw Binder.createError(
+                    SqlState.WRONG_OBJECT_TYPE, "%s is %s procedure", name, isProcedure ? "not a" : "a");
+        }
+        binder.access.checkPrivilege(routine, Privilege.EXECUTE);
+        binder.addDependency(routine.oid(), 0);
+        binder.callsRoutine = true;
+        binder.callsVolatileRoutine |= routine.volatility() == Routine.Volatility.VOLATILE;
+        return new Invocation(function, completeArguments(routine, coerced, argumentNames));
+    }
+
+    /** Resolves a function that returns records, whose fields a column definition list gives as shape. */
+    Invocation resolveWithShape(SqlType shape) {
+        Invocation invocation = resolve(false);
+        ResolvedFunction function = invocation.function;
+        if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "a column definition list is only allowed for functions returning \"record\"");
+        }
+        return new Invocation(
+                new ResolvedFunction(
+                        function.definition(), function.argumentTypes(), shape, new RoutineBody(body.routine(), shape)),
+                invocation.arguments);
+    }
+
+    private ResolvedFunction resolveOverload(List<Scalar> arguments, List<String> argumentNames) {
+        // A qualified name, or one with named arguments, matches no built-in function.
+        boolean isUserOnly = !routines.isEmpty() && (call.name().schema() != null || !argumentNames.isEmpty());
+        String lookupName = isUserOnly
+                ? binder.catalog.getQualifiedName(routines.getFirst()).toString()
+                : name;
+        List<FunctionDefinition> overloads = new ArrayList<>();
+        for (Routine routine : routines) {
+            List<Routine.Parameter> parameters = matchParameters(routine, arguments.size(), argumentNames);
+            if (parameters != null) {
+                SqlType resultType = RoutineBody.getResultType(binder.catalog, routine);
+                FunctionBody body = new RoutineBody(routine, resultType);
+                overloads.add(new FunctionDefinition(
+                        lookupName,
+                        parameters.stream().map(Routine.Parameter::type).toList(),
+                        resultType,
+                        parameters.size(),
+                        false,
+                        routine.isStrict(),
+                        Volatility.valueOf(routine.volatility().name()),
+                        _ -> body));
+            }
+        }
+        try {
+            if (call.name().schema() != null) {
+                binder.catalog.getSchema(call.name().schema());
+            }
+            return binder.environment
+                    .getFunctions()
+                    .resolveFunction(
+                            lookupName, arguments.stream().map(Scalar::getType).toList(), overloads);
+        } catch (SqlException e) {
+            throw binder.isInStatementText()
+                    ? e.withPosition(call.name().position().toErrorPosition())
+                    : e;
+        }
+    }
+
+    /** Returns the parameters of routine that a call has arguments for. A procedure takes its output parameters too. */
+    private static List<Routine.Parameter> getCallParameters(Routine routine) {
+        return routine.isProcedure() ? routine.parameters() : routine.getInputParameters();
+    }
+
+    /** Returns the parameter of each argument, the last of which have argumentNames; null if routine does not fit. */
+    private static @Nullable List<Routine.Parameter> matchParameters(
+            Routine routine, int argumentCount, List<String> argumentNames) {
+        List<Routine.Parameter> unmatched = new ArrayList<>(getCallParameters(routine));
+        List<Routine.Parameter> matched = new ArrayList<>();
+        if (argumentCount > unmatched.size()) {
+            return null;
+        }
+        while (matched.size() < argumentCount - argumentNames.size()) {
+            matched.add(unmatched.removeFirst());
+        }
+        for (String argumentName : argumentNames) {
+            int index = unmatched.stream()
+                    .<@Nullable String>map(Routine.Parameter::name)
+                    .toList()
+                    .indexOf(argumentName);
+            if (index < 0) {
+                return null;
+            }
+            matched.add(unmatched.remove(index));
+        }
+        return unmatched.stream().allMatch(parameter -> parameter.defaultValue() != null) ? matched : null;
+    }
+
+    /** Returns the value of each input parameter of routine, in order. */
+    private List<Scalar> completeArguments(Routine routine, List<Scalar> arguments, List<String> argumentNames) {
+        int positionalCount = arguments.size() - argumentNames.size();
+        List<Routine.Parameter> parameters = getCallParameters(routine);
+        List<Scalar> values = new ArrayList<>();
+        for (int i = 0; i < parameters.size(); i++) {
+            Routine.Parameter parameter = parameters.get(i);
+            if (!parameter.mode().isInput()) {
+                continue;
+            }
+            if (i < positionalCount || argumentNames.contains(parameter.name())) {
+                values.add(arguments.get(
+                        i < positionalCount ? i : positionalCount + argumentNames.indexOf(parameter.name())));
+            } else {
+                Expression defaultValue =
+                        requireNonNull(parameter.defaultValue()).expression();
+                Scalar value = binder.bindDefinition(
+                        routine,
+                        List.of(binder.catalog.getSchema(routine.schemaOid()).name(), "public"),
+                        () -> new ExpressionBinder(binder, Scope.EMPTY, "DEFAULT").bind(defaultValue));
+                values.add(coercions.toArgument(value, parameter.type(), "DEFAULT"));
+            }
+        }
+        return values;
+    }
+}

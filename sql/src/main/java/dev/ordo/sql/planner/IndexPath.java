@@ -1,0 +1,335 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.KeyRanges;
+import dev.ordo.sql.executor.KeyRanges.Bound;
+import dev.ordo.sql.executor.KeyRanges.Equality;
+import dev.ordo.sql.executor.KeyRanges.Match;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.Quantified;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.TableScan;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Matches the conditions and the order of a request against one index. */
+final class IndexPath {
+    /** The assumed length of a list whose values are not known. */
+    static final double LIST_SIZE = 10;
+
+    private final Binder binder;
+    private final Source.TableRows source;
+    private final @Nullable Index index;
+    private final Request request;
+    private final TableLayout layout;
+    private final boolean isClustered;
+    private final List<Index.Key> keys = new ArrayList<>();
+    private final List<Scalar> keyExpressions = new ArrayList<>();
+
+    /** The filters that the key ranges do not imply. */
+    private final List<Scalar> residual;
+
+    private final List<Scalar> indexConditions = new ArrayList<>();
+    private final List<Equality> equalities = new ArrayList<>();
+    private @Nullable Bound lower;
+    private @Nullable Bound upper;
+    private boolean isPredicateImplied = true;
+    private double rowCount = Plan.TABLE_ROW_COUNT;
+    private double rangeCount = 1;
+
+    /** @param index null for the rows of a table with a hidden row id */
+    IndexPath(Binder binder, Source.TableRows source, @Nullable Index index, Request request) {
+        this.binder = binder;
+        this.source = source;
+        this.index = index;
+        this.request = request;
+        this.layout = binder.environment.getLayout(source.table);
+        this.isClustered = index == null || source.table.isClustered(index);
+        this.residual = new ArrayList<>(request.filters());
+        if (index != null) {
+            keys.addAll(index.keys());
+            if (!index.isUnique()) {
+                keys.addAll(layout.getClusteredKeys());
+            }
+            keys.forEach(key -> keyExpressions.add(TableCompiler.bindKey(binder, source, key)));
+            if (index.predicate() != null) {
+                matchPredicate(TableCompiler.bindCondition(binder, source, index.predicate()));
+            }
+            matchKeys();
+        }
+    }
+
+    /** Returns whether the index has all requested rows and narrows or orders them. */
+    boolean isUsable() {
+        return isPredicateImplied
+                && (rowCount < Plan.TABLE_ROW_COUNT
+                        || (!request.order().isEmpty() && (hasOrder(false) || hasOrder(true))));
+    }
+
+    private void matchPredicate(Scalar predicate) {
+        for (Scalar required : Source.splitConjuncts(predicate)) {
+            isPredicateImplied &= request.filters().stream().anyMatch(filter -> Implications.implies(filter, required));
+            residual.remove(required);
+        }
+        rowCount *= 0.2;
+    }
+
+    private void matchKeys() {
+        while (equalities.size() < keys.size()) {
+            if (!matchEquality(equalities.size())) {
+                matchBounds(equalities.size());
+                return;
+            }
+        }
+    }
+
+    private boolean matchEquality(int keyIndex) {
+        for (Match match : Match.values()) {
+            for (Scalar filter : residual) {
+                Scalar value = findEqualValue(filter, keyIndex, match);
+                if (value != null) {
+                    TypeKind kind = keys.get(keyIndex).type().kind();
+                    boolean isCoarse = match == Match.NULL || kind == TypeKind.BOOLEAN || kind == TypeKind.ENUM;
+                    rowCount *= isCoarse || rowCount < Plan.TABLE_ROW_COUNT / 100 ? 0.3 : 0.002;
+                    rangeCount *= match == Match.ANY_ELEMENT ? 3 : 1;
+                    equalities.add(new Equality(match, value));
+                    consume(filter);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Scalar findEqualValue(Scalar filter, int keyIndex, Match match) {
+        return switch (match) {
+            case VALUE -> {
+                boolean isNegated = Construct.hasKind(filter, Construct.Kind.NOT);
+                if (isKey(isNegated ? filter.getOperand(0) : filter, keyIndex)) {
+                    yield new Scalar.Constant(Types.BOOL, !isNegated);
+                }
+                Comparison comparison = findComparison(filter, keyIndex);
+                yield comparison != null && comparison.operator().equals("=") ? comparison.value() : null;
+            }
+            case NULL ->
+                Construct.hasKind(filter, Construct.Kind.IS_NULL) && isKey(filter.getOperand(0), keyIndex)
+                        ? Sort.UNBOUNDED
+                        : null;
+            case ANY_ELEMENT ->
+                filter instanceof Quantified test
+                                && test.isMembershipTest()
+                                && !test.isRow()
+                                && isKey(test.getOperand(0), keyIndex)
+                                && isKnownAtOpen(test.getOperand(1))
+                        ? test.getOperand(1)
+                        : null;
+        };
+    }
+
+    private void matchBounds(int keyIndex) {
+        boolean hasBound = false;
+        for (Scalar filter : List.copyOf(residual)) {
+            Comparison comparison = findComparison(filter, keyIndex);
+            if (comparison != null
+                    && setBound(
+                            comparison.operator(),
+                            List.of(comparison.value()),
+                            comparison.operator().length() == 2)) {
+                consume(filter);
+            } else if (Construct.hasKind(filter, Construct.Kind.ROW_COMPARISON)) {
+                matchRowBound(filter, keyIndex);
+            } else if (filter instanceof Call call
+                    && call.getName().equals("~~")
+                    && isKey(call.getOperand(0), keyIndex)) {
+                matchPattern(call.getOperand(1), keyIndex);
+            } else {
+                hasBound |=
+                        Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL) && isKey(filter.getOperand(0), keyIndex);
+            }
+        }
+        rowCount *= lower != null && upper != null ? 0.01 : lower != null || upper != null ? 0.1 : 1;
+        if (hasBound && lower == null) {
+            lower = new Bound(List.of(), true);
+        }
+    }
+
+    /** Sets the bound that {@code key operator values} implies, unless there is one already. */
+    private boolean setBound(String operator, List<Scalar> values, boolean isInclusive) {
+        if ((operator.equals(">") || operator.equals(">=")) && lower == null) {
+            lower = new Bound(values, isInclusive);
+            return true;
+        }
+        if ((operator.equals("<") || operator.equals("<=")) && upper == null) {
+            upper = new Bound(values, isInclusive);
+            return true;
+        }
+        return false;
+    }
+
+    private void matchRowBound(Scalar filter, int firstKeyIndex) {
+        List<Scalar> values = new ArrayList<>();
+        String operator = "";
+        for (Scalar pair : filter.getOperands()) {
+            int keyIndex = firstKeyIndex + values.size();
+            Comparison comparison = keyIndex < keys.size() ? findComparison(pair, keyIndex) : null;
+            if (comparison == null
+                    || keys.get(keyIndex).descending()
+                            != keys.get(firstKeyIndex).descending()
+                    || !(values.isEmpty() || operator.equals(comparison.operator()))) {
+                break;
+            }
+            operator = comparison.operator();
+            values.add(comparison.value());
+        }
+        setBound(operator, values, true);
+    }
+
+    /** Bounds a text key by the literal prefix of a LIKE pattern. */
+    private void matchPattern(Scalar pattern, int keyIndex) {
+        if (keys.get(keyIndex).type().kind() == TypeKind.TEXT
+                && isKnownAtOpen(pattern)
+                && !(pattern instanceof Scalar.Constant constant
+                        && constant.getValue() instanceof String text
+                        && (text.startsWith("%") || text.startsWith("_")))) {
+            setBound(">=", List.of(Construct.createPatternBound(pattern, false)), true);
+            setBound("<", List.of(Construct.createPatternBound(pattern, true)), false);
+        }
+    }
+
+    private @Nullable Comparison findComparison(Scalar filter, int keyIndex) {
+        Comparison comparison = Comparison.find(filter, operand -> isKey(operand, keyIndex));
+        return comparison != null && isKnownAtOpen(comparison.value()) ? comparison : null;
+    }
+
+    private boolean isKey(Scalar expression, int keyIndex) {
+        return expression.equals(keyExpressions.get(keyIndex))
+                && KeyCodec.isCompatible(
+                        expression.getType(), keys.get(keyIndex).type());
+    }
+
+    private boolean isKnownAtOpen(Scalar value) {
+        return !value.isVolatile() && !SourcePlanner.reads(value, source.outputs);
+    }
+
+    private void consume(Scalar filter) {
+        residual.remove(filter);
+        indexConditions.add(filter);
+    }
+
+    /** Returns whether a scan in one direction has the requested order. */
+    private boolean hasOrder(boolean isReverse) {
+        int keyIndex = 0;
+        for (Ordering ordering : request.order()) {
+            if (isFixed(ordering.expression())) {
+                continue;
+            }
+            while (keyIndex < equalities.size() && equalities.get(keyIndex).match() != Match.ANY_ELEMENT) {
+                keyIndex++;
+            }
+            if (keyIndex == keys.size()) {
+                // The keys identify a row, so later orderings have no effect.
+                return index != null
+                        && (index.isUnique()
+                                ? IntStream.range(0, keys.size()).noneMatch(this::isNullable)
+                                : !layout.getClusteredKeys().isEmpty());
+            }
+            Index.Key key = keys.get(keyIndex);
+            if (!isKey(ordering.expression(), keyIndex)
+                    || (key.descending() != ordering.isDescending()) != isReverse
+                    || (isNullable(keyIndex) && (key.nullsFirst() != ordering.isNullsFirst()) != isReverse)) {
+                return false;
+            }
+            keyIndex++;
+        }
+        return true;
+    }
+
+    /** Returns whether all scanned rows have one value of expression. */
+    private boolean isFixed(Scalar expression) {
+        return isKnownAtOpen(expression)
+                || IntStream.range(0, equalities.size())
+                        .anyMatch(i -> equalities.get(i).match() != Match.ANY_ELEMENT && isKey(expression, i));
+    }
+
+    private boolean isNullable(int keyIndex) {
+        if (keyIndex < equalities.size()) {
+            return equalities.get(keyIndex).match() == Match.NULL;
+        }
+        int columnId = keys.get(keyIndex).columnId();
+        return !(keyIndex == equalities.size() && (lower != null || upper != null))
+                && (columnId == 0 || !source.table.getColumn(columnId).notNull());
+    }
+
+    /** @param needsKey whether the scan sets the key slot even if no expression reads it */
+    Plan createPlan(boolean needsKey) {
+        boolean isPoint = index != null
+                && index.isUnique()
+                && equalities.size() == keys.size()
+                && equalities.stream().noneMatch(equality -> equality.match() == Match.NULL);
+        boolean isForward = hasOrder(false);
+        boolean isReverse = !isForward && hasOrder(true);
+        byte[] prefix = index == null ? layout.getPrefix() : TableLayout.encodePrefix(index.storageId());
+        KeyRanges ranges = new KeyRanges(prefix, keys, equalities, lower, upper);
+        TableScan.Output output =
+                createOutput(prefix.length, needsKey || binder.referencedSlots.get(source.getKeySlot()));
+        Operator scan = new TableScan(
+                describe(isReverse, output.rowDecoder() == null),
+                layout.getPrefix(),
+                ranges,
+                output,
+                new TableScan.Mode(isPoint, isReverse, !source.isSkipLocked),
+                residual);
+        double entryCount = rangeCount * (isPoint ? 1 : Math.max(rowCount, 2));
+        return new Plan(
+                scan,
+                entryCount * Plan.estimateSelectivity(residual),
+                entryCount * (isClustered ? 1 : output.rowDecoder() == null ? 1.1 : 2),
+                isForward || isReverse,
+                isPoint && ranges.isSingleRange());
+    }
+
+    private TableScan.Output createOutput(int prefixLength, boolean needsKey) {
+        BitSet neededSlots = Source.intersect(binder.referencedSlots, source.outputs);
+        BitSet keyedSlots = Source.collectSlots(keyExpressions.stream()
+                .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
+                .toList());
+        if (!isClustered
+                && !needsKey
+                && Source.subtract(neededSlots, keyedSlots).isEmpty()) {
+            return new TableScan.Output(
+                    null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), -1);
+        }
+        return new TableScan.Output(
+                layout.createDecoder(source.firstSlot, neededSlots::get), null, needsKey ? source.getKeySlot() : -1);
+    }
+
+    /** Returns the text of EXPLAIN, without a reference to the binder. */
+    private Supplier<String> describe(boolean isReverse, boolean isIndexOnly) {
+        String target =
+                " on " + source.table.name() + (source.alias.equals(source.table.name()) ? "" : " " + source.alias);
+        if (index == null
+                || (isClustered
+                        && equalities.isEmpty()
+                        && lower == null
+                        && upper == null
+                        && request.order().isEmpty())) {
+            return () -> "Seq Scan" + target;
+        }
+        String title = (isIndexOnly ? "Index Only Scan" : "Index Scan") + (isReverse ? " Backward" : "") + " using "
+                + index.name() + target;
+        List<Scalar> conditions = indexConditions;
+        return () -> conditions.isEmpty() ? title : title + "\nIndex Cond: " + Construct.createAnd(conditions);
+    }
+}

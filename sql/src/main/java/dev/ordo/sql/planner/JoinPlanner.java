@@ -1,0 +1,119 @@
+package dev.ordo.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.executor.NestedLoop;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Subquery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Orders the inputs of an inner join greedily: the next input is the one that adds the least cost and fewest rows. */
+final class JoinPlanner {
+    /** With more inputs, only the cheapest one is tried as the first. */
+    private static final int MAX_INPUTS_FOR_ALL_STARTS = 8;
+
+    /** A condition, and the slots of the join that it reads. A volatile one waits for all of them. */
+    private record Condition(Scalar expression, BitSet slots) {}
+
+    /** The plan of some inputs, which produce slots. */
+    private record Prefix(Plan plan, BitSet slots, List<Source> remainingInputs) {}
+
+    private final Binder binder;
+    private final Source.InnerJoin join;
+    private final Request request;
+    private final List<Condition> conditions = new ArrayList<>();
+
+    JoinPlanner(Binder binder, Source.InnerJoin join, Request request) {
+        this.binder = binder;
+        this.join = join;
+        this.request = request;
+        List<Scalar> expressions = Source.concatenate(join.conditions, request.filters());
+        expressions.sort(Comparator.comparing(JoinPlanner::hasSubquery));
+        for (Scalar expression : expressions) {
+            conditions.add(new Condition(
+                    expression,
+                    expression.isVolatile() ? join.outputs : Source.intersect(expression.getSlots(), join.outputs)));
+        }
+    }
+
+    private static boolean hasSubquery(Scalar expression) {
+        return expression instanceof Subquery
+                || expression.getOperands().stream().anyMatch(JoinPlanner::hasSubquery);
+    }
+
+    Plan plan() {
+        return binder.descend(join.inputs.size() - 1, () -> {
+            List<Prefix> starts = extend(null);
+            if (join.inputs.size() > MAX_INPUTS_FOR_ALL_STARTS) {
+                starts = List.of(chooseCheapest(starts));
+            }
+            Plan best = null;
+            for (Prefix start : starts) {
+                Prefix prefix = start;
+                while (!prefix.remainingInputs.isEmpty()) {
+                    prefix = chooseCheapest(extend(prefix));
+                }
+                best = request.chooseCheaper(best, prefix.plan);
+            }
+            return requireNonNull(best);
+        });
+    }
+
+    private static Prefix chooseCheapest(List<Prefix> prefixes) {
+        return Collections.min(
+                prefixes, Comparator.comparingDouble(prefix -> prefix.plan.cost() + 4 * prefix.plan.rowCount()));
+    }
+
+    /** Returns prefix followed by each input that can come next. */
+    private List<Prefix> extend(@Nullable Prefix prefix) {
+        List<Source> inputs = prefix == null ? join.inputs : prefix.remainingInputs;
+        BitSet missingSlots = prefix == null ? join.outputs : Source.subtract(join.outputs, prefix.slots);
+        List<Prefix> extensions = new ArrayList<>();
+        for (int i = 0; i < inputs.size(); i++) {
+            Source input = inputs.get(i);
+            if (!input.dependencies.intersects(missingSlots)) {
+                List<Source> remainingInputs = new ArrayList<>(inputs);
+                remainingInputs.remove(i);
+                BitSet slots = prefix == null ? input.outputs : Source.unite(prefix.slots, input.outputs);
+                extensions.add(new Prefix(
+                        appendInput(prefix, input, Source.subtract(missingSlots, input.outputs)),
+                        slots,
+                        remainingInputs));
+            }
+        }
+        return extensions;
+    }
+
+    private Plan appendInput(@Nullable Prefix prefix, Source input, BitSet laterSlots) {
+        binder.chargeSteps(conditions.size() / 8);
+        List<Scalar> filters = new ArrayList<>();
+        for (Condition condition : conditions) {
+            if (!condition.slots.intersects(laterSlots)
+                    && (prefix == null || condition.slots.intersects(input.outputs))) {
+                filters.add(condition.expression);
+            }
+        }
+        // Nested loops keep the order of the first input that has several rows.
+        boolean determinesOrder = prefix == null || prefix.plan.isSingleRow();
+        Request ordered = determinesOrder ? SourcePlanner.restrictOrder(request, laterSlots) : request.withoutOrder();
+        double openCount = request.openCount() * (prefix == null ? 1 : prefix.plan.rowCount());
+        Plan inner = binder.planner.planLookup(
+                input, new Request(filters, ordered.order(), ordered.isLimited(), openCount), prefix != null);
+        inner = inner.withOrder(inner.isOrdered() && !ordered.order().isEmpty());
+        if (prefix == null) {
+            return inner;
+        }
+        Plan outer = prefix.plan;
+        return new Plan(
+                new NestedLoop(NestedLoop.Kind.INNER, outer.operator(), inner.operator(), new int[0]),
+                outer.rowCount() * inner.rowCount(),
+                outer.cost() + outer.rowCount() * inner.cost(),
+                determinesOrder ? inner.isOrdered() && !ordered.order().isEmpty() : outer.isOrdered(),
+                outer.isSingleRow() && inner.isSingleRow());
+    }
+}

@@ -1,0 +1,376 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SystemRelation;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.IndexLayout;
+import dev.ordo.sql.executor.Modifications;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Sort;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds INSERT, UPDATE or DELETE. The result has a row for each changed row, with the columns of RETURNING. */
+final class ModificationBinder {
+    private final Binder binder;
+    private final Scope outerScope;
+    private final Table table;
+    private final FromBinder.BoundFrom targetFrom;
+    private final Source.TableRows rows;
+    private final Modifications.Target target;
+
+    ModificationBinder(Binder binder, Scope outerScope, QualifiedName tableName, @Nullable String alias) {
+        this.binder = binder;
+        this.outerScope = outerScope;
+        this.table = getTable(binder, tableName);
+        this.targetFrom = new FromBinder(binder, outerScope)
+                .bindTable(table, alias == null ? null : new FromItem.Alias(alias, List.of(), List.of()));
+        this.rows = (Source.TableRows) targetFrom.source();
+        this.target = new Modifications.Target(
+                binder.environment.getWriter(table),
+                rows.firstSlot,
+                table.columns().size());
+        binder.isModifying = true;
+        binder.isWriting = true;
+    }
+
+    static Table getTable(Binder binder, QualifiedName name) {
+        return switch (binder.catalog.getRelation(name, binder.searchPath)) {
+            case Table table -> table;
+            case View _ -> throw SqlException.unsupported("changing the rows of the view \"" + name + "\"");
+            case Sequence _ ->
+                throw Binder.createError(SqlState.WRONG_OBJECT_TYPE, "cannot change sequence \"%s\"", name);
+            case SystemRelation _ ->
+                throw Binder.createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table %s", name);
+        };
+    }
+
+    /** Returns the columns of table called names. */
+    static List<Column> getColumns(Table table, List<String> names) {
+        List<Column> columns = new ArrayList<>();
+        for (String name : names) {
+            Column column = getColumn(table, name);
+            if (columns.contains(column)) {
+                throw Binder.createError(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+            }
+            columns.add(column);
+        }
+        return columns;
+    }
+
+    private static Column getColumn(Table table, String name) {
+        Column column = table.findColumn(name);
+        if (column == null) {
+            throw Binder.createError(
+                    SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist", name, table.name());
+        }
+        return column;
+    }
+
+    BoundQuery bindInsert(DmlStatement.Insert insert) {
+        binder.access.checkPrivilege(table, Privilege.INSERT);
+        List<Column> columns = insert.columns().isEmpty() ? table.columns() : getColumns(table, insert.columns());
+        int tableScanCount = binder.tableScanCount;
+        BoundQuery input = insert.source() == null
+                ? new BoundQuery(Source.Planned.SINGLE_ROW, List.of())
+                : bindInsertSource(insert, insert.source(), columns);
+        // A common table or a function may read the table too.
+        boolean mayReadTarget = binder.tableScanCount != tableScanCount || tableScanCount > 1 || binder.callsRoutine;
+        List<Scalar> values = new ArrayList<>();
+        for (Column column : table.columns()) {
+            int index = columns.indexOf(column);
+            boolean isIgnored = column.identity() != Column.Identity.NONE
+                    && insert.overriding() == DmlStatement.Overriding.USER_VALUE;
+            values.add(
+                    index >= 0 && index < input.columns().size() && !isIgnored
+                            ? input.columns().get(index).value()
+                            : TableCompiler.bindDefault(binder, table, column));
+        }
+        BoundQuery prepared = prepareInput(input.source(), values, new BitSet(), mayReadTarget);
+        int subqueryCount = binder.subqueries.size();
+        Modifications.ConflictAction onConflict =
+                insert.onConflict() == null ? null : bindOnConflict(insert.onConflict());
+        binder.needsSnapshot |= binder.subqueries.size() != subqueryCount;
+        List<NamedValue> returning = bindReturning(insert.returning(), targetFrom);
+        Plan plan = binder.planner.plan(prepared.source());
+        return createResult(
+                plan,
+                new Modifications.Insert(
+                        plan.operator(), target, SourcePlanner.toArray(prepared.getValues()), onConflict),
+                prepared,
+                returning);
+    }
+
+    /** Returns the rows to insert, cast to the types of the leading columns. */
+    private BoundQuery bindInsertSource(DmlStatement.Insert insert, Query source, List<Column> columns) {
+        if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
+            QueryBinder.checkRowLengths(values);
+            checkValueCount(insert, values.rows().getFirst().size(), columns);
+            ExpressionBinder expressions =
+                    new ExpressionBinder(binder, new Scope(outerScope, List.of(), List.of()), "VALUES");
+            List<List<Scalar>> boundRows = new ArrayList<>();
+            for (List<Expression> row : values.rows()) {
+                boundRows.add(IntStream.range(0, row.size())
+                        .mapToObj(i -> bindValue(expressions, row.get(i), columns.get(i), insert.overriding()))
+                        .toList());
+            }
+            return boundRows.size() > 1
+                    ? binder.queries.scanValues(boundRows)
+                    : new BoundQuery(
+                            Source.Planned.SINGLE_ROW,
+                            boundRows.getFirst().stream()
+                                    .map(value -> new NamedValue("value", value))
+                                    .toList());
+        }
+        BoundQuery query = binder.queries.bindQuery(source, outerScope);
+        checkValueCount(insert, query.columns().size(), columns);
+        return query.withValues(IntStream.range(0, query.columns().size())
+                .mapToObj(i -> assignValue(query.columns().get(i).value(), columns.get(i), insert.overriding()))
+                .toList());
+    }
+
+    private static void checkValueCount(DmlStatement.Insert insert, int valueCount, List<Column> columns) {
+        if (valueCount > columns.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+        }
+        if (valueCount < insert.columns().size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+        }
+    }
+
+    private Scalar bindValue(
+            ExpressionBinder expressions, Expression value, Column column, DmlStatement.Overriding overriding) {
+        return value instanceof Expression.Default
+                ? TableCompiler.bindDefault(binder, table, column)
+                : assignValue(expressions.bind(value), column, overriding);
+    }
+
+    private Scalar assignValue(Scalar value, Column column, DmlStatement.Overriding overriding) {
+        if (column.generation() != null
+                || (column.identity() == Column.Identity.ALWAYS && overriding == DmlStatement.Overriding.NONE)) {
+            throw Binder.createError(
+                            SqlState.GENERATED_ALWAYS,
+                            "cannot assign a non-DEFAULT value to column \"%s\"",
+                            column.name())
+                    .withDetail("Column \"" + column.name() + "\" is defined as GENERATED ALWAYS.");
+        }
+        return binder.coercions.assign(value, column);
+    }
+
+    private Modifications.ConflictAction bindOnConflict(DmlStatement.OnConflict clause) {
+        List<IndexLayout> arbiters = findArbiters(clause);
+        if (clause.assignments().isEmpty()) {
+            return new Modifications.ConflictAction(arbiters, null, null, 0);
+        }
+        if (clause.targets().isEmpty() && clause.constraintName() == null) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+        }
+        binder.access.checkPrivilege(table, Privilege.UPDATE);
+        binder.access.checkPrivilege(table, Privilege.SELECT);
+        int firstExcludedSlot = binder.allocateSlots(table.columns().size());
+        List<NamedValue> excluded = NamedValue.createColumns(table, "excluded", firstExcludedSlot);
+        Scope scope = new Scope(
+                outerScope,
+                Source.concatenate(targetFrom.variables(), List.of(new Scope.RangeVariable("excluded", excluded))),
+                Source.concatenate(rows.columns, excluded));
+        Map<Integer, Scalar> assignments = bindAssignments(clause.assignments(), scope);
+        Scalar condition = clause.where() == null
+                ? null
+                : new ExpressionBinder(binder, scope, "WHERE").bindCondition(clause.where(), "WHERE");
+        return new Modifications.ConflictAction(
+                arbiters,
+                createAssignments(assignments, List.copyOf(assignments.values())),
+                condition,
+                firstExcludedSlot);
+    }
+
+    private List<IndexLayout> findArbiters(DmlStatement.OnConflict clause) {
+        List<IndexLayout> uniqueIndexes = target.writer().getIndexes().stream()
+                .filter(layout -> layout.getIndex().isUnique())
+                .toList();
+        String constraintName = clause.constraintName();
+        if (constraintName != null) {
+            return List.of(uniqueIndexes.stream()
+                    .filter(layout -> layout.getIndex().isConstraint()
+                            && layout.getIndex().isReadable()
+                            && layout.getIndex().name().equals(constraintName))
+                    .findFirst()
+                    .orElseThrow(() -> Binder.createError(
+                            SqlState.UNDEFINED_OBJECT,
+                            "constraint \"%s\" for table \"%s\" does not exist",
+                            constraintName,
+                            table.name())));
+        }
+        if (clause.targets().isEmpty()) {
+            return uniqueIndexes;
+        }
+        // The target is bound on its own slots, since naming a column here does not read it.
+        Source.TableRows targetRows = new Source.TableRows(table, rows.alias, binder);
+        Variables variables = binder.variables;
+        binder.variables = null;
+        ExpressionBinder expressions = new ExpressionBinder(
+                binder,
+                new Scope(null, List.of(new Scope.RangeVariable(rows.alias, targetRows.columns)), targetRows.columns),
+                "ON CONFLICT");
+        Set<Scalar> keys = new HashSet<>(expressions.bindAll(clause.targets()));
+        List<Scalar> known = expressions.bindConjuncts(clause.targetPredicate());
+        binder.variables = variables;
+        List<IndexLayout> arbiters = uniqueIndexes.stream()
+                .filter(layout -> isArbiter(layout.getIndex(), targetRows, keys, known))
+                .toList();
+        if (arbiters.isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+        }
+        return arbiters;
+    }
+
+    private boolean isArbiter(Index index, Source.TableRows targetRows, Set<Scalar> keys, List<Scalar> known) {
+        return index.isReadable()
+                && keys.equals(index.keys().stream()
+                        .map(key -> TableCompiler.bindKey(binder, targetRows, key))
+                        .collect(Collectors.toSet()))
+                && (index.predicate() == null
+                        || Source.splitConjuncts(TableCompiler.bindCondition(binder, targetRows, index.predicate()))
+                                .stream()
+                                .allMatch(required ->
+                                        known.stream().anyMatch(fact -> Implications.implies(fact, required))));
+    }
+
+    BoundQuery bindUpdate(DmlStatement.Update update) {
+        binder.access.checkPrivilege(table, Privilege.UPDATE);
+        FromBinder.BoundFrom from = joinTarget(update.from());
+        Source source = from.source()
+                .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
+                        .bindConjuncts(update.where()));
+        Map<Integer, Scalar> assignments = bindAssignments(update.assignments(), from.createScope(outerScope));
+        List<NamedValue> returning = bindReturning(update.returning(), from);
+        BoundQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
+        Plan plan = binder.planner.plan(prepared.source());
+        return createResult(
+                plan,
+                new Modifications.Update(plan.operator(), target, createAssignments(assignments, prepared.getValues())),
+                prepared,
+                returning);
+    }
+
+    BoundQuery bindDelete(DmlStatement.Delete delete) {
+        binder.access.checkPrivilege(table, Privilege.DELETE);
+        FromBinder.BoundFrom from = joinTarget(delete.using());
+        Source source = from.source()
+                .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
+                        .bindConjuncts(delete.where()));
+        List<NamedValue> returning = bindReturning(delete.returning(), from);
+        BoundQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
+        Plan plan = binder.planner.plan(prepared.source());
+        return createResult(plan, new Modifications.Delete(plan.operator(), target), prepared, returning);
+    }
+
+    private FromBinder.BoundFrom joinTarget(List<FromItem> items) {
+        // A join can produce a row of the target several times.
+        binder.needsSnapshot |= !items.isEmpty();
+        return new FromBinder(binder, outerScope).bindItems(targetFrom, items);
+    }
+
+    /** Makes the scan of the target produce all columns and the key, and returns their slots. */
+    private BitSet readWholeRow() {
+        binder.referencedSlots.or(rows.outputs);
+        return rows.outputs;
+    }
+
+    /** Returns the new value of each assigned column, by its index. */
+    private Map<Integer, Scalar> bindAssignments(List<DmlStatement.Assignment> assignments, Scope scope) {
+        ExpressionBinder expressions = new ExpressionBinder(binder, scope, "UPDATE");
+        Map<Integer, Scalar> values = new TreeMap<>();
+        for (DmlStatement.Assignment assignment : assignments) {
+            List<NamedValue> fields = assignment.columns().size() > 1
+                            && assignment.value() instanceof Expression.ScalarSubquery subquery
+                    ? ExpressionBinder.expandRecord(new SubqueryBinder(expressions, subquery.query()).createRow())
+                    : null;
+            if (fields != null && fields.size() != assignment.columns().size()) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+            }
+            for (int i = 0; i < assignment.columns().size(); i++) {
+                Column column = getColumn(table, assignment.columns().get(i));
+                Scalar value = fields != null
+                        ? assignValue(fields.get(i).value(), column, DmlStatement.Overriding.NONE)
+                        : bindValue(expressions, assignment.value(), column, DmlStatement.Overriding.NONE);
+                if (values.put(table.getColumnIndex(column.id()), value) != null) {
+                    throw Binder.createError(
+                            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", column.name());
+                }
+            }
+        }
+        return values;
+    }
+
+    private static Modifications.Assignments createAssignments(Map<Integer, Scalar> assignments, List<Scalar> values) {
+        return new Modifications.Assignments(
+                assignments.keySet().stream().mapToInt(Integer::intValue).toArray(), SourcePlanner.toArray(values));
+    }
+
+    /** Binds RETURNING, the last clause that can read the target's columns. */
+    private List<NamedValue> bindReturning(List<SelectItem> items, FromBinder.BoundFrom from) {
+        int subqueryCount = binder.subqueries.size();
+        List<NamedValue> columns =
+                new ExpressionBinder(binder, from.createScope(outerScope), "RETURNING").bindItems(items);
+        binder.needsSnapshot |= binder.subqueries.size() != subqueryCount;
+        if (binder.referencedSlots.intersects(rows.outputs)) {
+            binder.access.checkPrivilege(table, Privilege.SELECT);
+        }
+        return columns;
+    }
+
+    /**
+     * Returns source and values such that they do not see the statement's writes: unless there is a snapshot or only one
+     * row, all rows are computed before the first is written.
+     */
+    private BoundQuery prepareInput(Source source, List<Scalar> values, BitSet keptSlots, boolean mayReadTarget) {
+        BoundQuery input = new BoundQuery(
+                source,
+                values.stream().map(value -> new NamedValue("value", value)).toList());
+        if (!mayReadTarget
+                || binder.needsSnapshot
+                || binder.callsVolatileRoutine
+                || binder.planner.plan(source).isSingleRow()) {
+            return input;
+        }
+        BoundQuery projected = input.project(binder);
+        Plan plan = binder.planner.plan(projected.source());
+        int[] slots = Source.unite(keptSlots, Source.collectSlots(projected.getValues())).stream()
+                .toArray();
+        Operator buffer = new Sort(plan.operator(), List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED);
+        return new BoundQuery(
+                new Source.Planned(plan.withOperator(buffer), projected.source(), List.of(), new BitSet()),
+                projected.columns());
+    }
+
+    private BoundQuery createResult(Plan input, Operator operator, BoundQuery prepared, List<NamedValue> returning) {
+        return new BoundQuery(
+                new Source.Planned(input.withOperator(operator), prepared.source(), prepared.getValues(), rows.outputs),
+                returning);
+    }
+}

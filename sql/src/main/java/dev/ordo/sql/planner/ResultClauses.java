@@ -1,0 +1,124 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.ClaimRows;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Operators;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.type.Types;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies DISTINCT, ORDER BY, SKIP LOCKED and LIMIT to the rows of a query. */
+final class ResultClauses {
+    private final Binder binder;
+    private final Query query;
+    private final Scalar limit;
+    private final Scalar offset;
+
+    ResultClauses(Binder binder, Query query, Scope outerScope) {
+        this.binder = binder;
+        this.query = query;
+        Scope scope = new Scope(outerScope, List.of(), List.of());
+        this.limit = bindCount(binder, scope, query.limit(), "LIMIT");
+        this.offset = bindCount(binder, scope, query.offset(), "OFFSET");
+    }
+
+    private static Scalar bindCount(Binder binder, Scope scope, @Nullable Expression count, String clauseName) {
+        return count == null
+                ? Sort.UNBOUNDED
+                : binder.coercions.toArgument(
+                        new ExpressionBinder(binder, scope, clauseName).bind(count), Types.INT8, clauseName);
+    }
+
+    /** Returns the index of the result column that expression names by position or by name, or -1. */
+    static int findColumn(List<NamedValue> columns, Expression expression, String clauseName) {
+        if (expression instanceof Expression.IntegerLiteral(long position)) {
+            if (position < 1 || position > columns.size()) {
+                throw Binder.createError(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "%s position %d is not in select list",
+                        clauseName,
+                        position);
+            }
+            return (int) position - 1;
+        }
+        if (expression instanceof Expression.StringLiteral
+                || expression instanceof Expression.NumericLiteral
+                || expression instanceof Expression.NullLiteral) {
+            throw Binder.createError(SqlState.SYNTAX_ERROR, "non-integer constant in %s", clauseName);
+        }
+        int match = -1;
+        if (expression instanceof Expression.ColumnReference reference && reference.table() == null) {
+            for (int i = columns.size() - 1; i >= 0; i--) {
+                if (columns.get(i).name().equals(reference.name())) {
+                    if (match >= 0
+                            && !columns.get(i).value().equals(columns.get(match).value())) {
+                        throw Binder.createError(
+                                SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", clauseName, reference.name());
+                    }
+                    match = i;
+                }
+            }
+        }
+        return match;
+    }
+
+    /** @param claimedKeySlots the key slots of the tables that are read with SKIP LOCKED */
+    BoundQuery apply(BoundQuery input, List<Ordering> order, List<Scalar> distinctKeys, BitSet claimedKeySlots) {
+        Source source = input.source();
+        boolean isDistinctOn = query.body() instanceof Query.Select select
+                && !select.distinctOn().isEmpty();
+        if (!distinctKeys.isEmpty() && !isDistinctOn) {
+            source = removeDuplicates(binder, source, distinctKeys);
+        }
+        if (!order.isEmpty()) {
+            BitSet keptSlots = Source.unite(
+                    Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
+            boolean isBounded =
+                    !isDistinctOn && claimedKeySlots.isEmpty() && !limit.isVolatile() && !offset.isVolatile();
+            source = new Source.Sorted(
+                    source,
+                    order,
+                    keptSlots,
+                    isBounded ? limit : Sort.UNBOUNDED,
+                    isBounded ? offset : Sort.UNBOUNDED,
+                    query.limit() != null);
+        }
+        if (isDistinctOn) {
+            source = removeDuplicates(binder, source, distinctKeys);
+        }
+        if (!claimedKeySlots.isEmpty()) {
+            Plan plan = binder.planner.plan(source);
+            Operator claim = new ClaimRows(
+                    plan.operator(),
+                    claimedKeySlots.stream().toArray(),
+                    binder.getReferencedOutputs(source),
+                    binder.getReferencedOutputs(input.source()));
+            source = new Source.Planned(plan.withOperator(claim), source, List.of(), new BitSet());
+        }
+        if (query.limit() != null || query.offset() != null) {
+            Plan plan = binder.planner.plan(source);
+            boolean isSingleRow = plan.isSingleRow() || limit.equals(new Scalar.Constant(Types.INT8, 1L));
+            double rowCount = query.limit() == null ? plan.rowCount() : Math.min(plan.rowCount(), IndexPath.LIST_SIZE);
+            Plan limited = new Plan(
+                    new Operators.Limit(plan.operator(), limit, offset), rowCount, plan.cost(), false, isSingleRow);
+            source = new Source.Planned(limited, source, List.of(limit, offset), new BitSet());
+        }
+        return new BoundQuery(source, input.columns());
+    }
+
+    static Source removeDuplicates(Binder binder, Source source, List<Scalar> keys) {
+        Plan plan = binder.planner.plan(source);
+        return new Source.Planned(
+                plan.withOperator(new Operators.Distinct(plan.operator(), SourcePlanner.toArray(keys))),
+                source,
+                keys,
+                new BitSet());
+    }
+}

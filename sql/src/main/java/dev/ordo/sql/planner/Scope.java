@@ -1,0 +1,111 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The relations and common tables that one query level can name. */
+final class Scope {
+    static final Scope EMPTY = new Scope(null, List.of(), List.of());
+
+    /**
+     * An item of FROM.
+     *
+     * @param table its source, if it is a table
+     * @param isNullable whether it is on the nullable side of an outer join
+     * @param isScalar whether it is a function whose one column is also the value of its name
+     */
+    record RangeVariable(
+            String name,
+            @Nullable String schemaName,
+            List<NamedValue> columns,
+            Source.@Nullable TableRows table,
+            boolean isNullable,
+            boolean isScalar) {
+        RangeVariable(String name, List<NamedValue> columns) {
+            this(name, null, columns, null, false, false);
+        }
+
+        RangeVariable makeNullable() {
+            return new RangeVariable(name, schemaName, columns, table, true, isScalar);
+        }
+    }
+
+    final @Nullable Scope parent;
+    final List<RangeVariable> variables;
+
+    /** The columns that an unqualified name or a star refers to. */
+    final List<NamedValue> columns;
+
+    final Map<String, CommonTableBinder.CommonTable> commonTables = new HashMap<>();
+
+    /** The SELECT that collects the aggregates of this level. */
+    @Nullable
+    SelectBlock block;
+
+    Scope(@Nullable Scope parent, List<RangeVariable> variables, List<NamedValue> columns) {
+        this.parent = parent;
+        this.variables = variables;
+        this.columns = columns;
+    }
+
+    /** Returns the relation called name at the innermost level that has one, or null. */
+    @Nullable
+    RangeVariable findVariable(@Nullable String schemaName, String name) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            for (RangeVariable variable : scope.variables) {
+                if (variable.name.equals(name) && (schemaName == null || schemaName.equals(variable.schemaName))) {
+                    return variable;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns the column that reference names, or null. */
+    @Nullable
+    NamedValue findColumn(Expression.ColumnReference reference) {
+        if (reference.table() != null) {
+            RangeVariable variable = findVariable(reference.schema(), reference.table());
+            return variable == null ? null : findColumn(variable.columns, reference);
+        }
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            NamedValue column = findColumn(scope.columns, reference);
+            if (column != null) {
+                return column;
+            }
+        }
+        return null;
+    }
+
+    static @Nullable NamedValue findColumn(List<NamedValue> columns, Expression.ColumnReference reference) {
+        NamedValue match = null;
+        for (NamedValue column : columns) {
+            if (column.name().equals(reference.name())) {
+                if (match != null) {
+                    throw createAmbiguity(reference);
+                }
+                match = column;
+            }
+        }
+        return match;
+    }
+
+    static SqlException createAmbiguity(Expression.ColumnReference reference) {
+        return Binder.createError(SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", reference.name())
+                .withPosition(reference.position().toErrorPosition());
+    }
+
+    CommonTableBinder.@Nullable CommonTable findCommonTable(String name) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.commonTables.containsKey(name)) {
+                return scope.commonTables.get(name);
+            }
+        }
+        return null;
+    }
+}

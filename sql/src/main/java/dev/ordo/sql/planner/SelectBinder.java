@@ -1,0 +1,263 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SortKey;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.Scalar;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Binds one SELECT block with the ORDER BY, LIMIT and locking clauses of its query. */
+final class SelectBinder {
+    private static final int MAX_COLUMN_COUNT = 1664;
+
+    private final Binder binder;
+    private final Query query;
+    private final Query.Select select;
+    private final Scope outerScope;
+    private final FromBinder.BoundFrom from;
+    private final Scope scope;
+    private final SelectBlock block;
+
+    /** The result columns, followed by the other expressions of ORDER BY and DISTINCT ON. */
+    private List<NamedValue> targets = new ArrayList<>();
+
+    private int columnCount;
+    private Source source;
+
+    SelectBinder(Binder binder, Query query, Query.Select select, Scope outerScope) {
+        this.binder = binder;
+        this.query = query;
+        this.select = select;
+        this.outerScope = outerScope;
+        this.from = new FromBinder(binder, outerScope).bindItems(FromBinder.BoundFrom.EMPTY, select.from());
+        this.scope = from.createScope(outerScope);
+        this.block = new SelectBlock(binder, select.windows());
+        this.source = from.source();
+        scope.block = block;
+    }
+
+    BoundQuery bind() {
+        targets = block.bindAt(
+                SelectBlock.Position.OUTPUT,
+                () -> createBinder("the select list").bindItems(select.items()));
+        columnCount = targets.size();
+        if (columnCount > MAX_COLUMN_COUNT) {
+            throw Binder.createError(
+                    SqlState.TOO_MANY_COLUMNS, "target lists can have at most %d entries", MAX_COLUMN_COUNT);
+        }
+        source = source.filter(createBinder("WHERE").bindConjuncts(select.where()));
+        List<Scalar> having = block.bindAt(
+                SelectBlock.Position.HAVING, () -> createBinder("HAVING").bindConjuncts(select.having()));
+        List<Integer> sortTargets = query.orderBy().stream()
+                .map(key -> findOrAddTarget(key.expression(), "ORDER BY"))
+                .toList();
+        List<Integer> distinctTargets = select.isDistinct()
+                ? IntStream.range(0, columnCount).boxed().toList()
+                : select.distinctOn().stream()
+                        .map(key -> findOrAddTarget(key, "DISTINCT ON"))
+                        .toList();
+        checkDistinctOrder(sortTargets, distinctTargets);
+        boolean isGrouped = !select.groupBy().isEmpty() || select.having() != null || !block.aggregates.isEmpty();
+        BitSet claimedKeySlots = bindLocking(isGrouped || !distinctTargets.isEmpty() || !block.windows.isEmpty());
+        if (isGrouped) {
+            group(having);
+        }
+        source = block.windows.computeWindows(source);
+        if (!block.setCalls.isEmpty()) {
+            source = SelectBlock.expandSets(binder, source, block.setCalls, binder.allocateSlots(1));
+        }
+        Source.concatenate(sortTargets, distinctTargets).forEach(this::prepareKey);
+        List<Ordering> order = new ArrayList<>();
+        for (SortKey key : query.orderBy()) {
+            order.add(ExpressionBinder.createOrdering(
+                    targets.get(sortTargets.get(order.size())).value(), key.descending(), key.nullsFirst()));
+        }
+        List<Scalar> distinctKeys = distinctTargets.stream()
+                .map(index -> targets.get(index).value())
+                .toList();
+        return new ResultClauses(binder, query, outerScope)
+                .apply(new BoundQuery(source, targets.subList(0, columnCount)), order, distinctKeys, claimedKeySlots);
+    }
+
+    private ExpressionBinder createBinder(String clauseName) {
+        return new ExpressionBinder(binder, scope, clauseName);
+    }
+
+    private int findOrAddTarget(Expression expression, String clauseName) {
+        int index = ResultClauses.findColumn(targets.subList(0, columnCount), expression, clauseName);
+        if (index >= 0) {
+            return index;
+        }
+        Scalar value = block.bindAt(
+                SelectBlock.Position.OUTPUT, () -> createBinder(clauseName).bind(expression));
+        index = NamedValue.getValues(targets).indexOf(value);
+        if (index >= 0) {
+            return index;
+        }
+        targets.add(new NamedValue("key", value));
+        return targets.size() - 1;
+    }
+
+    private void checkDistinctOrder(List<Integer> sortTargets, List<Integer> distinctTargets) {
+        Set<Integer> missingTargets = new HashSet<>(distinctTargets);
+        for (int target : sortTargets) {
+            missingTargets.remove(target);
+            if (!distinctTargets.contains(target) && (select.isDistinct() || !missingTargets.isEmpty())) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        select.isDistinct()
+                                ? "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+                                : "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+            }
+        }
+    }
+
+    /** Gives the target at index a type, and a slot if it must not be evaluated twice. */
+    private void prepareKey(int index) {
+        NamedValue target = targets.get(index);
+        target = target.withValue(binder.coercions.resolveUnknown(target.value()));
+        ExpressionBinder.createOrdering(target.value(), false, false);
+        if (target.value().isVolatile()) {
+            BoundQuery projected = new BoundQuery(source, List.of(target)).project(binder);
+            source = projected.source();
+            target = projected.columns().getFirst();
+        }
+        targets.set(index, target);
+    }
+
+    /** Checks the locking clauses, and returns the key slots of the tables that are read with SKIP LOCKED. */
+    private BitSet bindLocking(boolean isRowMerging) {
+        BitSet keySlots = new BitSet();
+        for (Query.LockingClause clause : query.locking()) {
+            if (isRowMerging) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "FOR UPDATE and FOR SHARE are not allowed with DISTINCT, grouping or window functions");
+            }
+            for (String name : clause.tables()) {
+                if (from.variables().stream()
+                        .noneMatch(variable -> variable.name().equals(name))) {
+                    throw Binder.createError(
+                            SqlState.UNDEFINED_TABLE,
+                            "relation \"%s\" in FOR UPDATE clause not found in FROM clause",
+                            name);
+                }
+            }
+            for (Scope.RangeVariable variable : from.variables()) {
+                if (clause.tables().isEmpty() || clause.tables().contains(variable.name())) {
+                    lockRelation(variable, clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED, keySlots);
+                }
+            }
+        }
+        if (keySlots.isEmpty()
+                && query.locking().stream().anyMatch(clause -> clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED)
+                && !select.from().isEmpty()) {
+            throw SqlException.unsupported("SKIP LOCKED on a view or subquery");
+        }
+        return keySlots;
+    }
+
+    private void lockRelation(Scope.RangeVariable variable, boolean isSkipLocked, BitSet keySlots) {
+        Source.TableRows rows = variable.table();
+        if (rows == null) {
+            return;
+        }
+        if (variable.isNullable()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "FOR UPDATE cannot be applied to the nullable side of an outer join");
+        }
+        binder.access.checkPrivilege(rows.table, Privilege.UPDATE);
+        if (isSkipLocked) {
+            rows.isSkipLocked = true;
+            keySlots.set(rows.getKeySlot());
+            binder.referencedSlots.set(rows.getKeySlot());
+            binder.volatileCount++;
+        }
+    }
+
+    private void group(List<Scalar> having) {
+        List<Scalar> keys = new ArrayList<>();
+        for (Expression expression : select.groupBy()) {
+            (expression instanceof Expression.Row row ? row.fields() : List.of(expression))
+                    .forEach(key -> keys.add(bindGroupKey(key)));
+        }
+        List<Scalar> consumers = Source.concatenate(NamedValue.getValues(targets), having);
+        consumers.addAll(block.windows.getInputExpressions());
+        block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
+        BitSet ungroupedSlots = findUngroupedSlots(keys);
+        consumers.forEach(consumer -> checkGrouped(consumer, keys, ungroupedSlots));
+        BitSet groupSlots = Source.intersect(Source.collectSlots(consumers), source.outputs);
+        source = new Source.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
+    }
+
+    private Scalar bindGroupKey(Expression expression) {
+        boolean isInputColumn = expression instanceof Expression.ColumnReference reference
+                && Scope.findColumn(scope.columns, reference) != null;
+        int index =
+                isInputColumn ? -1 : ResultClauses.findColumn(targets.subList(0, columnCount), expression, "GROUP BY");
+        if (index < 0) {
+            Scalar key = createBinder("GROUP BY").bindTyped(expression);
+            index = NamedValue.getValues(targets).indexOf(key);
+            if (index < 0) {
+                return ExpressionBinder.createOrdering(key, false, false).expression();
+            }
+        }
+        BitSet slots = targets.get(index).value().getSlots();
+        if (block.aggregates.stream().anyMatch(call -> slots.get(call.slot()))) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+        }
+        if (block.windows.readsResult(slots)) {
+            throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+        }
+        if (block.setCalls.stream().anyMatch(call -> slots.get(call.slot()))) {
+            throw SqlException.unsupported("a set-returning function in GROUP BY");
+        }
+        prepareKey(index);
+        return targets.get(index).value();
+    }
+
+    /** Returns the input slots that may vary within a group. A table's primary key determines its other columns. */
+    private BitSet findUngroupedSlots(List<Scalar> keys) {
+        BitSet slots = Source.subtract(
+                source.outputs,
+                Source.collectSlots(
+                        keys.stream().filter(Scalar.Slot.class::isInstance).toList()));
+        for (Scope.RangeVariable variable : from.variables()) {
+            Source.TableRows rows = variable.table();
+            Index primaryKey = rows == null ? null : rows.table.findPrimaryKey();
+            if (rows != null
+                    && primaryKey != null
+                    && primaryKey.getColumnIds().stream()
+                            .noneMatch(id -> slots.get(rows.firstSlot + rows.table.getColumnIndex(id)))) {
+                slots.andNot(rows.outputs);
+            }
+        }
+        return slots;
+    }
+
+    private static void checkGrouped(Scalar expression, List<Scalar> keys, BitSet ungroupedSlots) {
+        if (keys.contains(expression)) {
+            return;
+        }
+        if (expression.getOperands().isEmpty() && SourcePlanner.reads(expression, ungroupedSlots)) {
+            throw expression instanceof Scalar.Slot
+                    ? Binder.createError(
+                            SqlState.GROUPING_ERROR,
+                            "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+                            expression)
+                    : new SqlException(SqlState.GROUPING_ERROR, "subquery uses ungrouped column from outer query");
+        }
+        expression.getOperands().forEach(operand -> checkGrouped(operand, keys, ungroupedSlots));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.executor.AggregateCall;
+import dev.ordo.sql.executor.ProjectSet;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.function.ResolvedFunction;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Collects the aggregate, window and set-returning calls of one SELECT while its clauses are bound. */
+final class SelectBlock {
+    /** Where in the SELECT the binder is. */
+    enum Position {
+        /** FROM, WHERE or GROUP BY. */
+        INPUT,
+        HAVING,
+        /** The select list, ORDER BY or DISTINCT ON. */
+        OUTPUT,
+        AGGREGATE_ARGUMENT,
+        WINDOW_ARGUMENT;
+
+        boolean allowsAggregates() {
+            return this == HAVING || this == OUTPUT || this == WINDOW_ARGUMENT;
+        }
+
+        boolean allowsWindows() {
+            return this == OUTPUT;
+        }
+
+        boolean allowsSets() {
+            return this == OUTPUT;
+        }
+
+        boolean isArgument() {
+            return this == AGGREGATE_ARGUMENT || this == WINDOW_ARGUMENT;
+        }
+    }
+
+    final List<AggregateCall> aggregates = new ArrayList<>();
+    final List<ProjectSet.SetCall> setCalls = new ArrayList<>();
+    final WindowBinder windows;
+    Position position = Position.INPUT;
+    private final Binder binder;
+
+    SelectBlock(Binder binder, List<Query.NamedWindow> namedWindows) {
+        this.binder = binder;
+        this.windows = new WindowBinder(binder, this, namedWindows);
+    }
+
+    <T> T bindAt(Position newPosition, Supplier<T> action) {
+        Position outerPosition = position;
+        position = newPosition;
+        T result = action.get();
+        position = outerPosition;
+        return result;
+    }
+
+    /** Returns the slot of the result of call, or of an equivalent earlier one. */
+    Scalar addAggregate(AggregateCall call) {
+        binder.chargeSteps(aggregates.size());
+        AggregateCall added = aggregates.stream()
+                .filter(call::isEquivalent)
+                .findFirst()
+                .orElseGet(() -> {
+                    aggregates.add(call);
+                    return call;
+                });
+        return new Scalar.Slot(
+                added.function().returnType(),
+                added.slot(),
+                added.function().definition().name());
+    }
+
+    /** Returns the slot of the values of invocation, or of an equivalent earlier one. */
+    Scalar addSetCall(FunctionBinder.Invocation invocation) {
+        ResolvedFunction function = invocation.function();
+        String name = function.definition().name();
+        for (ProjectSet.SetCall call : setCalls) {
+            if (call.function().definition().equals(function.definition())
+                    && call.function().returnType().equals(function.returnType())
+                    && call.arguments().equals(invocation.arguments())
+                    && call.arguments().stream().noneMatch(Scalar::isVolatile)) {
+                return new Scalar.Slot(function.returnType(), call.slot(), name);
+            }
+        }
+        Scalar.Slot slot = binder.createSlot(function.returnType(), name);
+        setCalls.add(new ProjectSet.SetCall(function, invocation.arguments(), slot.getIndex()));
+        return slot;
+    }
+
+    /** Expands input by calls. Those that take the result of another run in a later stage. */
+    static Source expandSets(Binder binder, Source input, List<ProjectSet.SetCall> calls, int ordinalitySlot) {
+        Source source = input;
+        List<ProjectSet.SetCall> pending = calls;
+        while (!pending.isEmpty()) {
+            BitSet pendingSlots = new BitSet();
+            pending.forEach(call -> pendingSlots.set(call.slot()));
+            Predicate<ProjectSet.SetCall> isReady =
+                    call -> !Source.collectSlots(call.arguments()).intersects(pendingSlots);
+            List<ProjectSet.SetCall> stage = pending.stream().filter(isReady).toList();
+            pending = pending.stream().filter(isReady.negate()).toList();
+            BitSet addedSlots = new BitSet();
+            addedSlots.set(ordinalitySlot);
+            stage.forEach(call -> addedSlots.set(call.slot()));
+            Plan plan = binder.planner.plan(source);
+            binder.reserveDepth(1);
+            source = new Source.Planned(
+                    new Plan(
+                            new ProjectSet(plan.operator(), stage, ordinalitySlot),
+                            plan.rowCount() * 20,
+                            plan.cost() + plan.rowCount() * 20,
+                            false,
+                            false),
+                    source,
+                    stage.stream().flatMap(call -> call.arguments().stream()).toList(),
+                    addedSlots);
+        }
+        return source;
+    }
+}

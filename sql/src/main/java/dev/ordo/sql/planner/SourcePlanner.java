@@ -1,0 +1,317 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.executor.Aggregate;
+import dev.ordo.sql.executor.AggregateCall;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.HashLookup;
+import dev.ordo.sql.executor.NestedLoop;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.Operators;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.Quantified;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the operators of a {@link Source}. It pushes conditions and orders down towards the indexes. */
+final class SourcePlanner {
+    /** Above this many lookups, groups are computed once instead of for each lookup. */
+    private static final double MAX_REGROUPING_COUNT = 64;
+
+    private static final int STEPS_PER_PLAN = 20;
+
+    private record PlanKey(Source source, Request request) {}
+
+    private final Binder binder;
+    private final Map<PlanKey, Plan> plans = new HashMap<>();
+
+    SourcePlanner(Binder binder) {
+        this.binder = binder;
+    }
+
+    /** Plans all rows of source. */
+    Plan plan(Source source) {
+        boolean isCorrelated =
+                !Source.subtract(source.dependencies, binder.commonTableSlots).isEmpty();
+        return plan(source, new Request(List.of(), List.of(), false, isCorrelated ? Request.REPEATED_OPEN_COUNT : 1));
+    }
+
+    Plan plan(Source source, Request request) {
+        PlanKey key = new PlanKey(source, request);
+        Plan plan = plans.get(key);
+        if (plan == null) {
+            binder.chargeSteps(STEPS_PER_PLAN + request.filters().size());
+            plan = binder.descend(1, () -> planWithGate(source, request));
+            plans.put(key, plan);
+        }
+        return plan;
+    }
+
+    /** Plans source, and tests the filters that read none of its slots once, before it is opened. */
+    private Plan planWithGate(Source source, Request request) {
+        List<Scalar> filters = new ArrayList<>(request.filters());
+        List<Scalar> gates = extract(filters, filter -> !filter.isVolatile() && !reads(filter, source.outputs));
+        Request remaining = request.withFilters(filters);
+        Plan plan = switch (source) {
+            case Source.TableRows table -> new AccessPlanner(binder, table).plan(remaining);
+            case Source.InnerJoin join -> new JoinPlanner(binder, join, remaining).plan();
+            case Source.OuterJoin join -> planOuterJoin(join, remaining);
+            case Source.Projection projection -> planProjection(projection, remaining);
+            case Source.Grouping grouping -> planGrouping(grouping, remaining);
+            case Source.Sorted sorted -> planSorted(sorted, remaining);
+            case Source.Planned planned -> planned.plan.withOrder(false).filter(filters);
+        };
+        return gates.isEmpty() ? plan : plan.withOperator(new Operators.Gate(plan.operator(), toArray(gates)));
+    }
+
+    /**
+     * Plans a source that is opened for each row of another one. If no index serves the filters that vary, it becomes a
+     * hash table.
+     *
+     * @param isJoinInner false for the first source of a correlated subquery, which may be opened only once
+     */
+    Plan planLookup(Source source, Request request, boolean isJoinInner) {
+        Plan direct = plan(source, request);
+        if (request.openCount() == 1
+                || !Source.subtract(source.dependencies, binder.commonTableSlots)
+                        .isEmpty()) {
+            return direct;
+        }
+        BitSet invariantSlots = Source.unite(source.outputs, binder.commonTableSlots);
+        List<Scalar> varying = new ArrayList<>(request.filters());
+        List<Scalar> local = extract(varying, filter -> !filter.isVolatile() && readsOnly(filter, invariantSlots));
+        List<Scalar> keys = new ArrayList<>();
+        List<Scalar> probes = new ArrayList<>();
+        varying.removeIf(filter -> addHashKey(filter, source, invariantSlots, keys, probes));
+        if (keys.isEmpty() && (!isJoinInner || (source instanceof Source.TableRows && local.isEmpty()))) {
+            return direct;
+        }
+        Plan build = plan(source, Request.ALL_ROWS.withFilters(local));
+        boolean isRegrouping = hasGrouping(source) && request.openCount() > MAX_REGROUPING_COUNT;
+        if (direct.cost() < build.cost() / 2 && !isRegrouping) {
+            return direct;
+        }
+        BitSet outerSlots = Source.unite(source.dependencies, Source.collectSlots(Source.concatenate(local, keys)));
+        Operator lookup = new HashLookup(
+                build.operator(),
+                isJoinInner ? null : direct.operator(),
+                toArray(keys),
+                toArray(probes),
+                binder.getReferencedOutputs(source),
+                Source.subtract(outerSlots, source.outputs).stream().toArray(),
+                binder.allocateState());
+        double matchCount = keys.isEmpty() ? build.rowCount() : Math.min(build.rowCount() / 200, 20);
+        double cost = (build.cost() + build.rowCount()) / request.openCount() + matchCount;
+        return new Plan(
+                Operators.Filter.create(lookup, varying),
+                matchCount * Plan.estimateSelectivity(varying),
+                cost,
+                false,
+                build.isSingleRow());
+    }
+
+    private static boolean hasGrouping(Source source) {
+        return switch (source) {
+            case Source.Grouping _ -> true;
+            case Source.Projection projection -> hasGrouping(projection.input);
+            case Source.Sorted sorted -> hasGrouping(sorted.input);
+            case Source.InnerJoin join -> join.inputs.stream().anyMatch(SourcePlanner::hasGrouping);
+            default -> false;
+        };
+    }
+
+    /** Returns whether source is an aggregate without grouping keys of rows that depend on slot. */
+    static boolean isAggregateOf(Source source, int slot) {
+        return source instanceof Source.Grouping grouping
+                && grouping.keys.isEmpty()
+                && grouping.input.dependencies.get(slot);
+    }
+
+    private static boolean addHashKey(
+            Scalar filter, Source source, BitSet invariantSlots, List<Scalar> keys, List<Scalar> probes) {
+        if (filter instanceof Call call && !call.isVolatile() && Quantified.isHashableEquality(call)) {
+            for (int side = 0; side < 2; side++) {
+                Scalar key = call.getOperand(side);
+                Scalar probe = call.getOperand(1 - side);
+                if (reads(key, source.outputs) && readsOnly(key, invariantSlots) && !reads(probe, source.outputs)) {
+                    keys.add(key);
+                    probes.add(probe);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private Plan planOuterJoin(Source.OuterJoin join, Request request) {
+        if (!join.isFull && request.filters().stream().anyMatch(filter -> rejectsNulls(filter, join.right.outputs))) {
+            return plan(Source.InnerJoin.create(List.of(join.left, join.right), join.conditions), request);
+        }
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(
+                remaining, filter -> !join.isFull && !filter.isVolatile() && !reads(filter, join.right.outputs));
+        Request leftRequest = restrictOrder(join.isFull ? request.withoutOrder() : request, join.right.outputs)
+                .withFilters(pushed);
+        Plan plan = planLoop(NestedLoop.Kind.LEFT, join.left, leftRequest, join.right, join.conditions);
+        if (join.isFull) {
+            Plan unmatched = planLoop(NestedLoop.Kind.ANTI, join.right, leftRequest, join.left, join.conditions);
+            plan = new Plan(
+                    new Operators.Append(List.of(plan.operator(), unmatched.operator())),
+                    plan.rowCount(),
+                    plan.cost() + unmatched.cost(),
+                    false,
+                    false);
+        }
+        return plan.filter(remaining);
+    }
+
+    private Plan planLoop(NestedLoop.Kind kind, Source outer, Request request, Source inner, List<Scalar> conditions) {
+        Plan outerPlan = planLookup(outer, request, false);
+        Plan innerPlan = planLookup(
+                inner, new Request(conditions, List.of(), false, request.openCount() * outerPlan.rowCount()), true);
+        return new Plan(
+                new NestedLoop(
+                        kind,
+                        outerPlan.operator(),
+                        innerPlan.operator(),
+                        inner.outputs.stream().toArray()),
+                outerPlan.rowCount() * innerPlan.rowCount(),
+                outerPlan.cost() + outerPlan.rowCount() * innerPlan.cost(),
+                outerPlan.isOrdered() && !request.order().isEmpty(),
+                outerPlan.isSingleRow() && innerPlan.isSingleRow());
+    }
+
+    /** Returns whether filter cannot be true if all of slots are null. */
+    static boolean rejectsNulls(Scalar filter, BitSet slots) {
+        if (Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL)
+                || (filter instanceof Quantified test && test.isMembershipTest())) {
+            return propagatesNull(filter.getOperand(0), slots);
+        }
+        return propagatesNull(filter, slots);
+    }
+
+    private static boolean propagatesNull(Scalar expression, BitSet slots) {
+        if (expression instanceof Scalar.Slot slot) {
+            return slots.get(slot.getIndex());
+        }
+        return expression instanceof Call call
+                && call.getFunction().definition().isStrict()
+                && call.getOperands().stream().anyMatch(operand -> propagatesNull(operand, slots));
+    }
+
+    private Plan planProjection(Source.Projection projection, Request request) {
+        BitSet computedSlots = Source.collectSlots(projection.slots);
+        boolean isVolatile = projection.expressions.stream().anyMatch(Scalar::isVolatile);
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(remaining, filter -> !isVolatile && !reads(filter, computedSlots));
+        Request inputRequest = restrictOrder(request, computedSlots).withFilters(pushed);
+        Plan input = plan(projection.input, inputRequest);
+        return input.withOperator(new Operators.Project(
+                        input.operator(), Source.getIndexes(projection.slots), toArray(projection.expressions)))
+                .withOrder(input.isOrdered() && !inputRequest.order().isEmpty())
+                .filter(remaining);
+    }
+
+    private Plan planGrouping(Source.Grouping grouping, Request request) {
+        BitSet keySlots = Source.collectSlots(grouping.keys.stream()
+                .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
+                .toList());
+        BitSet otherSlots = Source.subtract(grouping.outputs, keySlots);
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
+        Plan extrema = grouping.keys.isEmpty() ? planExtrema(grouping, request) : null;
+        if (extrema != null) {
+            return extrema.filter(request.filters());
+        }
+        Plan input = plan(grouping.input, request.withoutOrder().withFilters(pushed));
+        Operator aggregate = new Aggregate(
+                input.operator(),
+                toArray(grouping.keys),
+                grouping.groupSlots.stream().toArray(),
+                grouping.calls);
+        return new Plan(
+                        aggregate,
+                        input.rowCount() / 4,
+                        input.cost() + input.rowCount(),
+                        false,
+                        grouping.keys.isEmpty())
+                .filter(remaining);
+    }
+
+    /** Plans a query of only min and max as one index probe for each, or returns null. */
+    private @Nullable Plan planExtrema(Source.Grouping grouping, Request request) {
+        Operator operator = null;
+        for (AggregateCall call : grouping.calls) {
+            String name = call.function().definition().name();
+            if (!(name.equals("min") || name.equals("max"))
+                    || call.filter() != null
+                    || call.arguments().getFirst().isVolatile()) {
+                return null;
+            }
+            Scalar argument = call.arguments().getFirst();
+            Plan input = plan(
+                    grouping.input,
+                    new Request(
+                            List.of(Construct.createNullTest(argument, true)),
+                            List.of(new Ordering(argument, name.equals("max"), false)),
+                            true,
+                            request.openCount()));
+            if (!input.isOrdered()) {
+                return null;
+            }
+            Operator firstRow =
+                    new Operators.Limit(input.operator(), new Scalar.Constant(Types.INT8, 1L), Sort.UNBOUNDED);
+            Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call));
+            operator = operator == null
+                    ? aggregate
+                    : new NestedLoop(NestedLoop.Kind.INNER, operator, aggregate, new int[0]);
+        }
+        return operator == null ? null : new Plan(operator, 1, 10, true, true);
+    }
+
+    private Plan planSorted(Source.Sorted sorted, Request request) {
+        Plan input =
+                plan(sorted.input, new Request(request.filters(), sorted.keys, sorted.isLimited, request.openCount()));
+        if (input.isOrdered()) {
+            return input.withOrder(false);
+        }
+        Operator sort =
+                new Sort(input.operator(), sorted.keys, sorted.outputs.stream().toArray(), sorted.limit, sorted.offset);
+        return new Plan(sort, input.rowCount(), input.cost() + input.rowCount(), false, false);
+    }
+
+    /** Drops the order of request if it reads any of unavailableSlots. */
+    static Request restrictOrder(Request request, BitSet unavailableSlots) {
+        return request.order().stream().anyMatch(key -> reads(key.expression(), unavailableSlots))
+                ? request.withoutOrder()
+                : request;
+    }
+
+    static boolean reads(Scalar expression, BitSet slots) {
+        return expression.getSlots().intersects(slots);
+    }
+
+    private static boolean readsOnly(Scalar expression, BitSet slots) {
+        return Source.subtract(expression.getSlots(), slots).isEmpty();
+    }
+
+    /** Removes the filters that satisfy predicate from filters, and returns them. */
+    static List<Scalar> extract(List<Scalar> filters, Predicate<Scalar> predicate) {
+        List<Scalar> extracted = new ArrayList<>();
+        filters.removeIf(filter -> predicate.test(filter) && extracted.add(filter));
+        return extracted;
+    }
+
+    static Scalar[] toArray(List<? extends Scalar> expressions) {
+        return expressions.toArray(new Scalar[0]);
+    }
+}

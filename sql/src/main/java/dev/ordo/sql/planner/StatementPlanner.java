@@ -1,0 +1,168 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.DmlPlan;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.ForeignKeyLink;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one statement. An instance serves one call. */
+public final class StatementPlanner {
+    private final Binder binder;
+
+    /**
+     * @param parameterTypes the type of each parameter, or unknown where it is to be inferred
+     * @param variables null outside a routine
+     */
+    public StatementPlanner(
+            Environment environment, Execution execution, List<SqlType> parameterTypes, @Nullable Variables variables) {
+        this.binder = new Binder(
+                environment,
+                environment.getCatalog().getRole(execution.getRoleName()),
+                execution.getExpandedSearchPath(),
+                parameterTypes,
+                variables);
+    }
+
+    /** Returns the parameter types as the planned statement has determined them. */
+    public List<SqlType> getParameterTypes() {
+        return List.copyOf(binder.parameterTypes);
+    }
+
+    public DmlPlan planDml(DmlStatement statement) {
+        BoundQuery query = binder.queries.bindStatement(statement, Scope.EMPTY, true);
+        String tagPrefix = switch (statement) {
+            case Query _ -> "SELECT ";
+            case DmlStatement.Insert _ -> "INSERT 0 ";
+            case DmlStatement.Update _ -> "UPDATE ";
+            case DmlStatement.Delete _ -> "DELETE ";
+        };
+        return createPlan(query, statement instanceof Query || !query.columns().isEmpty(), tagPrefix);
+    }
+
+    /** Plans CALL. Its result is one row of the output parameters, if there are any. */
+    public DmlPlan planCall(Statement.Call call) {
+        ExpressionBinder expressions = new ExpressionBinder(binder, Scope.EMPTY, "CALL arguments");
+        FunctionBinder.Invocation invocation = new FunctionBinder(
+                        expressions, new Expression.FunctionCall(call.name(), call.arguments()))
+                .resolve(true);
+        if (!(invocation.function().body() instanceof RoutineBody body)) {
+            throw Binder.createError(SqlState.WRONG_OBJECT_TYPE, "%s is not a procedure", call.name());
+        }
+        List<Routine.Parameter> outputs = body.routine().getOutputParameters();
+        String name = outputs.size() == 1
+                ? Objects.requireNonNullElse(outputs.getFirst().name(), "column1")
+                : "result";
+        BoundQuery query = new BoundQuery(
+                        Source.Planned.SINGLE_ROW,
+                        List.of(new NamedValue(name, new Call(invocation.function(), invocation.arguments()))))
+                .project(binder);
+        List<NamedValue> columns = outputs.size() > 1
+                ? ExpressionBinder.expandRecord(query.getValues().getFirst())
+                : query.columns();
+        binder.isWriting = true;
+        return createPlan(new BoundQuery(query.source(), columns), !outputs.isEmpty(), "CALL");
+    }
+
+    private DmlPlan createPlan(BoundQuery untyped, boolean returnsRows, String tagPrefix) {
+        BoundQuery query = untyped.resolveUnknowns(binder);
+        Operator root = binder.planner.plan(query.source()).operator();
+        DmlPlan.Effect effect = binder.needsSnapshot || (binder.callsVolatileRoutine && binder.tableScanCount > 0)
+                ? DmlPlan.Effect.INTERLEAVED_WRITE
+                : binder.isWriting || binder.callsVolatileRoutine ? DmlPlan.Effect.WRITE : DmlPlan.Effect.NONE;
+        List<ResultColumn> columns = returnsRows
+                ? query.columns().stream().map(NamedValue::toResultColumn).toList()
+                : null;
+        return new DmlPlan(
+                root,
+                SourcePlanner.toArray(query.getValues()),
+                columns,
+                tagPrefix,
+                effect,
+                binder.isModifying,
+                binder.getSlotCount(),
+                binder.getPlanDepth(),
+                List.copyOf(binder.subqueries));
+    }
+
+    /** Binds the query of a view. */
+    public DdlSupport.QueryDescription describeQuery(Query query) {
+        BoundQuery bound = binder.queries.bindQuery(query, Scope.EMPTY).resolveUnknowns(binder);
+        return new DdlSupport.QueryDescription(
+                bound.columns().stream().map(NamedValue::toResultColumn).toList(),
+                List.copyOf(binder.dependencies),
+                binder.relationOids,
+                binder.starExpansions);
+    }
+
+    /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
+    public RowInserter openInserter(QualifiedName tableName, List<String> columnNames, Execution execution) {
+        Table table = ModificationBinder.getTable(binder, tableName);
+        binder.access.checkPrivilege(table, Privilege.INSERT);
+        List<Column> columns = columnNames.isEmpty()
+                ? table.columns().stream()
+                        .filter(column -> column.generation() == null)
+                        .toList()
+                : ModificationBinder.getColumns(table, columnNames);
+        List<Scalar> values = new ArrayList<>();
+        for (Column column : table.columns()) {
+            int index = columns.indexOf(column);
+            if (index >= 0 && column.generation() != null) {
+                throw Binder.createError(
+                        SqlState.INVALID_COLUMN_REFERENCE, "column \"%s\" is a generated column", column.name());
+            }
+            values.add(
+                    index < 0
+                            ? TableCompiler.bindDefault(binder, table, column)
+                            : binder.coercions.assign(
+                                    new Scalar.Slot(column.type().withoutModifier(), index, column.name()), column));
+        }
+        TableWriter writer = binder.environment.getWriter(table);
+        return new RowInserter() {
+            @Override
+            public List<ResultColumn> getColumns() {
+                return columns.stream()
+                        .map(column -> new ResultColumn(column.name(), column.type(), table.oid(), column.id()))
+                        .toList();
+            }
+
+            @Override
+            public void insertRow(@Nullable Object[] inputValues) {
+                execution.chargeRows(1);
+                Frame input = Frame.forRow(execution, inputValues);
+                @Nullable Object[] row = new Object[values.size()];
+                for (int i = 0; i < row.length; i++) {
+                    row[i] = values.get(i).evaluate(input);
+                }
+                writer.insertRow(writer.completeRow(row, execution));
+            }
+
+            @Override
+            public void finish() {
+                ForeignKeyLink.processEvents(execution);
+            }
+        };
+    }
+}

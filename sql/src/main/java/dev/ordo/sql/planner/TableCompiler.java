@@ -1,0 +1,180 @@
+package dev.ordo.sql.planner;
+
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.ForeignKeyLink;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.IndexLayout;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.StatefulFunctions;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the expressions in the definition of a table: defaults, checks, generated columns, index keys and predicates. */
+public final class TableCompiler {
+    private TableCompiler() {}
+
+    /** Creates the writer of table, which need not be in the catalog unless it enforces foreign keys. */
+    public static TableWriter compileWriter(Environment environment, Table table, boolean enforcesForeignKeys) {
+        Catalog catalog = environment.getCatalog();
+        Binder binder = createBinder(environment, table);
+        Source.TableRows rows = new Source.TableRows(table, table.name(), binder);
+        TableLayout layout = new TableLayout(table);
+        List<IndexLayout> indexes = table.indexes().stream()
+                .map(index -> compileIndex(binder, rows, layout, index))
+                .toList();
+        List<TableWriter.Check> checks = table.checks().stream()
+                .sorted(Comparator.comparing(CheckConstraint::name))
+                .map(check -> new TableWriter.Check(check.name(), bindCondition(binder, rows, check.condition())))
+                .toList();
+        List<TableWriter.Generation> generations = new ArrayList<>();
+        for (int i = 0; i < table.columns().size(); i++) {
+            Column column = table.columns().get(i);
+            if (column.generation() != null) {
+                generations.add(new TableWriter.Generation(
+                        i, binder.coercions.assign(bindStored(binder, rows, column.generation()), column)));
+            }
+        }
+        List<ForeignKeyLink> outgoingKeys = new ArrayList<>();
+        List<ForeignKeyLink> incomingKeys = new ArrayList<>();
+        if (enforcesForeignKeys) {
+            table.foreignKeys()
+                    .forEach(key -> outgoingKeys.add(
+                            new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
+            catalog.getReferencingKeys(table.oid())
+                    .forEach(key -> incomingKeys.add(
+                            new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
+        }
+        return new TableWriter(catalog, layout, indexes, checks, generations, outgoingKeys, incomingKeys);
+    }
+
+    private static IndexLayout compileIndex(Binder binder, Source.TableRows rows, TableLayout layout, Index index) {
+        return new IndexLayout(
+                layout,
+                index,
+                index.keys().stream().map(key -> bindKey(binder, rows, key)).toList(),
+                index.predicate() == null ? null : bindCondition(binder, rows, index.predicate()));
+    }
+
+    /** Binds an expression of a DDL statement as it will be bound when it is stored in table. */
+    public static DdlSupport.RowExpression bindExpression(
+            Environment environment,
+            @Nullable Table table,
+            Expression expression,
+            DdlSupport.ExpressionKind kind,
+            @Nullable SqlType targetType,
+            Execution execution) {
+        Catalog catalog = environment.getCatalog();
+        Binder binder = new Binder(
+                environment,
+                catalog.getRole(execution.getRoleName()),
+                table == null ? execution.getExpandedSearchPath() : getSearchPath(catalog, table),
+                List.of(),
+                null);
+        Scope scope = table == null || kind == DdlSupport.ExpressionKind.DEFAULT
+                ? Scope.EMPTY
+                : createScope(new Source.TableRows(table, table.name(), binder));
+        Scalar bound = new ExpressionBinder(binder, scope, "a table definition").bind(expression);
+        Scalar value = targetType == null
+                ? binder.coercions.resolveUnknown(bound)
+                : binder.coercions.assign(bound, targetType, "expression");
+        if (!binder.subqueries.isEmpty()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "cannot use subquery in a default, check, generation or index expression");
+        }
+        if (kind == DdlSupport.ExpressionKind.IMMUTABLE && !binder.isImmutable) {
+            throw new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "functions in an index or generation expression must be marked IMMUTABLE");
+        }
+        return new BoundExpression(value, List.copyOf(binder.dependencies), execution);
+    }
+
+    private record BoundExpression(Scalar value, List<View.Dependency> dependencies, Execution execution)
+            implements DdlSupport.RowExpression {
+        @Override
+        public SqlType getType() {
+            return value.getType();
+        }
+
+        @Override
+        public boolean isVolatile() {
+            return value.isVolatile();
+        }
+
+        @Override
+        public List<View.Dependency> getDependencies() {
+            return dependencies;
+        }
+
+        @Override
+        public @Nullable Object evaluate(@Nullable Object[] row) {
+            return value.evaluate(Frame.forRow(execution, row));
+        }
+    }
+
+    static Scalar bindKey(Binder binder, Source.TableRows rows, Index.Key key) {
+        return key.expression() == null
+                ? rows.columns.get(rows.table.getColumnIndex(key.columnId())).value()
+                : binder.coercions.resolveUnknown(bindStored(binder, rows, key.expression()));
+    }
+
+    static Scalar bindCondition(Binder binder, Source.TableRows rows, SourceExpression condition) {
+        return binder.coercions.toCondition(bindStored(binder, rows, condition), "CHECK");
+    }
+
+    /** Returns the value that column gets when a statement gives none. */
+    static Scalar bindDefault(Binder binder, Table table, Column column) {
+        SourceExpression expression = column.defaultValue();
+        if (expression == null) {
+            return new Scalar.Constant(column.type(), null);
+        }
+        Scalar value = binder.bindDefinition(
+                table,
+                getSearchPath(binder.catalog, table),
+                () -> new ExpressionBinder(binder, Scope.EMPTY, "DEFAULT").bind(expression.expression()));
+        if (column.identity() != Column.Identity.NONE && value instanceof Call nextval) {
+            value = StatefulFunctions.omitPrivilegeCheck(nextval);
+        }
+        return binder.coercions.assign(value, column);
+    }
+
+    private static Scalar bindStored(Binder binder, Source.TableRows rows, SourceExpression expression) {
+        return binder.bindDefinition(
+                rows.table,
+                getSearchPath(binder.catalog, rows.table),
+                () -> new ExpressionBinder(binder, createScope(rows), "a table definition")
+                        .bind(expression.expression()));
+    }
+
+    private static Scope createScope(Source.TableRows rows) {
+        return new Scope(null, List.of(new Scope.RangeVariable(rows.table.name(), rows.columns)), rows.columns);
+    }
+
+    private static Binder createBinder(Environment environment, Table table) {
+        return new Binder(
+                environment, environment.getCatalog().getRole(table.header().ownerOid()), List.of(), List.of(), null);
+    }
+
+    /** Returns the search path of the expressions in table, which must not depend on a session. */
+    private static List<String> getSearchPath(Catalog catalog, Table table) {
+        return List.of(catalog.getSchema(table.schemaOid()).name(), "public");
+    }
+}

@@ -1,0 +1,9 @@
+/**
+ * Turns syntax trees into plans. The binders resolve names and types and build a tree of {@link
+ * dev.ordo.sql.planner.Source}; {@link dev.ordo.sql.planner.SourcePlanner} chooses indexes and join orders for it from
+ * the catalog alone, without statistics, so that every site makes the same plan.
+ */
+@NullMarked
+package dev.ordo.sql.planner;
+
+import org.jspecify.annotations.NullMarked;
