@@ -1,5 +1,7 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
@@ -35,7 +37,8 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
 
     private static final Kind[] KINDS = Kind.values();
 
-    static Read ofKey(Kind kind, byte[] key) {
+    /** Creates a read of any kind but {@link Kind#RANGE}. */
+    public static Read ofKey(Kind kind, byte[] key) {
         return new Read(kind, key, null, 0);
     }
 
@@ -75,17 +78,17 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
     }
 
     @SuppressWarnings("EnumOrdinal") // The order of the constants is fixed.
-    void encode(Encoder encoder) {
-        encoder.writeVarint((long) key.length << 3 | kind.ordinal()).writeRaw(key);
+    void encode(ByteWriter out) {
+        out.writeVarLong((long) key.length << 3 | kind.ordinal()).writeBytes(key);
         if (kind == Kind.RANGE) {
-            encoder.writeBytes(Objects.requireNonNull(end)).writeVarint(rowCount);
+            out.writeSizedBytes(Objects.requireNonNull(end)).writeVarLong(rowCount);
         }
     }
 
-    static Read decode(Decoder decoder) {
-        int header = decoder.readInt();
+    static Read decode(ByteReader in) {
+        int header = in.readVarInt();
         Kind kind = KINDS[header & 7];
-        byte[] key = decoder.readRaw(header >>> 3);
-        return kind == Kind.RANGE ? new Read(kind, key, decoder.readBytes(), decoder.readVarint()) : ofKey(kind, key);
+        byte[] key = in.readBytes(header >>> 3);
+        return kind == Kind.RANGE ? new Read(kind, key, in.readSizedBytes(), in.readVarLong()) : ofKey(kind, key);
     }
 }

@@ -1,5 +1,7 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.StoreWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -24,26 +26,32 @@ public record Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end) 
         }
     }
 
-    int getByteCount() {
+    /** Returns whether this write changes the catalog or deletes a range. Such a write is never replayed. */
+    public boolean isStructural() {
+        return end != null || key[0] == SystemKeys.CATALOG_PREFIX;
+    }
+
+    /** Returns the size of the key and the value. */
+    public int getByteCount() {
         return key.length + (value == null ? 0 : value.length);
     }
 
-    void encode(Encoder encoder) {
+    void encode(ByteWriter out) {
         byte[] operand = value != null ? value : end;
         int kind = value != null ? PUT : end != null ? DELETE_RANGE : DELETE;
-        encoder.writeVarint((long) key.length << 2 | kind).writeRaw(key);
+        out.writeVarLong((long) key.length << 2 | kind).writeBytes(key);
         if (operand != null) {
-            encoder.writeBytes(operand);
+            out.writeSizedBytes(operand);
         }
     }
 
-    static Write decode(Decoder decoder) {
-        int header = decoder.readInt();
-        byte[] key = decoder.readRaw(header >>> 2);
+    static Write decode(ByteReader in) {
+        int header = in.readVarInt();
+        byte[] key = in.readBytes(header >>> 2);
         return switch (header & 3) {
-            case PUT -> new Write(key, decoder.readBytes(), null);
+            case PUT -> new Write(key, in.readSizedBytes(), null);
             case DELETE -> new Write(key, null, null);
-            case DELETE_RANGE -> new Write(key, null, decoder.readBytes());
+            case DELETE_RANGE -> new Write(key, null, in.readSizedBytes());
             default -> throw new IllegalArgumentException("unknown kind of write: header=" + header);
         };
     }

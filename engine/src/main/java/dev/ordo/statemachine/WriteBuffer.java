@@ -90,9 +90,8 @@ final class WriteBuffer {
         return isInclusive ? latestByKey.ceilingKey(key) : latestByKey.higherKey(key);
     }
 
-    /** Returns the writes from log position fromIndex on. */
-    List<Write> getWritesFrom(int fromIndex) {
-        Write[] writes = new Write[log.size() - fromIndex];
+    List<Write> getWrites(int fromIndex, int toIndex) {
+        Write[] writes = new Write[toIndex - fromIndex];
         for (int i = 0; i < writes.length; i++) {
             writes[i] = log.get(fromIndex + i).write;
         }

@@ -1,0 +1,162 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.Store;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Refuses updates before broadcast when this site cannot keep up with the order.
+ *
+ * <p>It limits the number of the site's transactions in flight to a window. While queueing delay stands above a target,
+ * the window is what the site completes in its delay-free latency plus that target (Little's law). The pipeline thus
+ * stays full and the queue stays short. Only local signals count, so a slow site throttles only its own clients.
+ */
+final class AdmissionControl {
+    private static final int MIN_WINDOW = 64;
+    private static final int MAX_WINDOW = 50_000;
+    private static final long MAX_PENDING_BYTES = 64 << 20;
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final double TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+    /** The window opens fully after this long without excess delay or refusals. */
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Latency up to this much above the base is not taken for queueing: a new sequencer can add it. */
+    private static final double LATENCY_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** The base latency rises by this much in an interval, so that it follows a slower network. */
+    private static final double BASE_LATENCY_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+    /** The store's write pressure at which it counts as the target delay. */
+    private static final double TARGET_WRITE_PRESSURE = 0.5;
+
+    /** The weight of one interval in the average completion rate. */
+    private static final double RATE_WEIGHT = 0.25;
+
+    private final Store store;
+    private final Submitter submitter;
+    private final Counters counters;
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private volatile int window = MAX_WINDOW;
+
+    // The rest is used on the scheduler only.
+    private long intervalStartNanos;
+    private long lastCongestionNanos;
+    private long lastRefusalCount;
+    private long minApplyDelayNanos = Long.MAX_VALUE;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private long totalLatencyNanos;
+    private int completedCount;
+    private double completionsPerNano;
+    private double baseLatencyNanos = Double.MAX_VALUE;
+
+    AdmissionControl(Store store, Scheduler scheduler, Submitter submitter, Counters counters) {
+        this.store = store;
+        this.submitter = submitter;
+        this.counters = counters;
+        this.intervalStartNanos = scheduler.getNanoTime();
+        this.lastCongestionNanos = intervalStartNanos - RECOVERY_NANOS;
+    }
+
+    int getInFlightCount() {
+        return inFlightCount.get();
+    }
+
+    /** Throws 53000 if a transaction should not start to write. Thread-safe. */
+    void checkFirstWrite() {
+        checkBelow(window);
+    }
+
+    /** Counts a transaction as in flight, or throws 53000. It allows some excess: the work is done. Thread-safe. */
+    void admitCommit(boolean mayRefuse) {
+        if (mayRefuse) {
+            checkBelow(window + window / 8);
+        }
+        inFlightCount.incrementAndGet();
+    }
+
+    /** Ends a transaction that {@link #admitCommit} has counted and that has no latency to report. Thread-safe. */
+    void handleAbandonedCommit() {
+        inFlightCount.decrementAndGet();
+    }
+
+    /** Ends a transaction that {@link #admitCommit} has counted. */
+    void handleAppliedCommit(long latencyNanos) {
+        inFlightCount.decrementAndGet();
+        completedCount++;
+        totalLatencyNanos += latencyNanos;
+        minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    }
+
+    /** Notes how long a uniformly delivered entry waited for the apply thread. */
+    void handleApplyDelay(long delayNanos) {
+        minApplyDelayNanos = Math.min(minApplyDelayNanos, delayNanos);
+    }
+
+    void tick(long nowNanos) {
+        long elapsedNanos = nowNanos - intervalStartNanos;
+        if (elapsedNanos < INTERVAL_NANOS) {
+            return;
+        }
+        double rate = (double) completedCount / elapsedNanos;
+        completionsPerNano += RATE_WEIGHT * (rate - completionsPerNano);
+        if (completedCount > 0) {
+            adjustWindow(nowNanos, rate);
+        }
+        long refusalCount = counters.overloadRefusals.sum();
+        if (refusalCount != lastRefusalCount) {
+            lastRefusalCount = refusalCount;
+            lastCongestionNanos = nowNanos;
+        } else if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
+            window = MAX_WINDOW;
+        }
+        intervalStartNanos = nowNanos;
+        minApplyDelayNanos = Long.MAX_VALUE;
+        minLatencyNanos = Long.MAX_VALUE;
+        totalLatencyNanos = 0;
+        completedCount = 0;
+    }
+
+    /** Minimums over the interval tell a standing queue from a burst, such as the one after a pause. */
+    private void adjustWindow(long nowNanos, double lastRate) {
+        baseLatencyNanos = Math.min((double) minLatencyNanos, baseLatencyNanos + BASE_LATENCY_DRIFT_NANOS);
+        double applyDelayNanos = minApplyDelayNanos == Long.MAX_VALUE ? 0 : minApplyDelayNanos;
+        double delayNanos = Math.max(applyDelayNanos, minLatencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
+        double pressureRatio = store.getWritePressure() / TARGET_WRITE_PRESSURE;
+        if (delayNanos > TARGET_DELAY_NANOS || pressureRatio > 1) {
+            lastCongestionNanos = nowNanos;
+        }
+        if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
+            return;
+        }
+        double latencyNanos = (double) totalLatencyNanos / completedCount;
+        double allowedNanos = Math.max(0, latencyNanos - delayNanos) + TARGET_DELAY_NANOS;
+        if (pressureRatio > 1) {
+            allowedNanos = Math.min(allowedNanos, latencyNanos / pressureRatio);
+        }
+        double rate = Math.max(completionsPerNano, (completionsPerNano + lastRate) / 2);
+        window = Math.clamp(MIN_WINDOW + (long) (rate * allowedNanos), MIN_WINDOW, MAX_WINDOW);
+    }
+
+    private void checkBelow(int limit) {
+        int count = inFlightCount.get();
+        if (count >= limit) {
+            throw createRefusal("inFlightCount=" + count + " has reached limit=" + limit);
+        }
+        if (submitter.getPendingByteCount() > MAX_PENDING_BYTES) {
+            throw createRefusal("its pending updates exceed maxPendingBytes=" + MAX_PENDING_BYTES);
+        }
+        if (store.getWritePressure() >= 1) {
+            throw createRefusal("its disk is behind");
+        }
+    }
+
+    private SqlException createRefusal(String reason) {
+        counters.overloadRefusals.increment();
+        return new SqlException(
+                        SqlState.INSUFFICIENT_RESOURCES, "update not submitted: this site is overloaded; " + reason)
+                .withHint("Retry after a pause.");
+    }
+}

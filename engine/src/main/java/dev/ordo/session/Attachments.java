@@ -1,0 +1,278 @@
+package dev.ordo.session;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.AttachmentTable;
+import dev.ordo.statemachine.Message;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a client's own commits visible at every site where it reads.
+ *
+ * <p>A client reads at a site only after its attach message is applied there, which covers all earlier commits. A later
+ * commit is acknowledged only when each other site of the client has reported that it applied it, or when every lease
+ * that the site got before the commit has expired. Methods run on the scheduler unless they say otherwise.
+ */
+final class Attachments {
+    private static final int PROGRESS_FORMAT_VERSION = 1;
+    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A client is detached after one to two such periods without a transaction at this site. */
+    private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A client identity at this site. Thread-safe. */
+    static final class LocalClient {
+        private final String identity;
+        private volatile boolean isAttached;
+        private volatile boolean isUsed = true;
+
+        /** Set before the detach message is sent. The client then needs a new instance, and a new attach. */
+        private volatile boolean isRetired;
+
+        private @Nullable CompletableFuture<Void> pendingAttach;
+
+        private LocalClient(String identity) {
+            this.identity = identity;
+        }
+
+        String getIdentity() {
+            return identity;
+        }
+
+        boolean isRetired() {
+            return isRetired;
+        }
+
+        /** Returns whether the client may read here, and postpones its detach. */
+        boolean touchIfAttached() {
+            if (!isUsed) {
+                isUsed = true;
+            }
+            return isAttached && !isRetired;
+        }
+    }
+
+    /** The replicated attachments of one client. */
+    private static final class AttachedSites {
+        /** A bit for each site. */
+        long sites;
+
+        /** The seqno of its attach at this site. */
+        long localAttachSeqno;
+    }
+
+    /** A commit that waits for one site. */
+    private record Waiter(long seqno, long deadlineNanos, Runnable release) {}
+
+    private final int siteId;
+    private final Store store;
+    private final Cluster cluster;
+    private final Scheduler scheduler;
+    private final Submitter submitter;
+    private final Counters counters;
+    private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
+    private final Map<String, AttachedSites> attachedSitesByClient = new HashMap<>();
+    private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(Configuration.MAX_SITE_ID + 1);
+
+    /** By site: a time after which no lease that was ordered so far is valid. */
+    private final long[] leaseEndNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+
+    /** By site: the number of clients that are attached both there and here. */
+    private final int[] sharedClientCountBySite = new int[Configuration.MAX_SITE_ID + 1];
+
+    /** By site, in seqno order. */
+    private final List<ArrayDeque<Waiter>> waitersBySite = new ArrayList<>();
+
+    private long nextProgressNanos;
+    private long nextIdleCheckNanos;
+
+    Attachments(int siteId, Store store, Cluster cluster, Scheduler scheduler, Submitter submitter, Counters counters) {
+        this.siteId = siteId;
+        this.store = store;
+        this.cluster = cluster;
+        this.scheduler = scheduler;
+        this.submitter = submitter;
+        this.counters = counters;
+        nextProgressNanos = scheduler.getNanoTime();
+        nextIdleCheckNanos = nextProgressNanos + IDLE_PERIOD_NANOS;
+        Arrays.fill(leaseEndNanosBySite, nextProgressNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS);
+        for (int id = 0; id <= Configuration.MAX_SITE_ID; id++) {
+            waitersBySite.add(new ArrayDeque<>());
+        }
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            for (AttachmentTable.Attachment row : AttachmentTable.readAll(snapshot)) {
+                handleAttach(row.clientIdentity(), row.siteId(), row.attachSeqno());
+            }
+        }
+    }
+
+    /** Thread-safe. */
+    LocalClient getLocalClient(String identity) {
+        return localClients.compute(
+                identity, (_, client) -> client == null || client.isRetired ? new LocalClient(identity) : client);
+    }
+
+    /** Attaches client unless it is attached. The future completes when that has succeeded or failed. Thread-safe. */
+    CompletableFuture<Void> attach(LocalClient client) {
+        synchronized (client) {
+            if (client.isAttached) {
+                return Futures.DONE;
+            }
+            if (client.pendingAttach == null || client.pendingAttach.isDone()) {
+                client.pendingAttach = submitter
+                        .submit(new Message.Attach(client.identity))
+                        .thenAccept(delivery -> client.isAttached = delivery instanceof Submitter.Applied);
+            }
+            return client.pendingAttach;
+        }
+    }
+
+    /** Returns the highest seqno that the site has reported as applied, or 0. Thread-safe. */
+    long getAppliedSeqno(int peerSiteId) {
+        return peerSiteId == siteId ? store.getPublishedSeqno() : appliedSeqnoBySite.get(peerSiteId);
+    }
+
+    void handleAttach(String identity, int originSiteId, long seqno) {
+        AttachedSites attached = attachedSitesByClient.computeIfAbsent(identity, _ -> new AttachedSites());
+        setSites(attached, attached.sites | 1L << originSiteId);
+        if (originSiteId == siteId) {
+            attached.localAttachSeqno = seqno;
+        }
+    }
+
+    void handleDetach(String identity, int originSiteId) {
+        AttachedSites attached = attachedSitesByClient.get(identity);
+        if (attached != null) {
+            setSites(attached, attached.sites & ~(1L << originSiteId));
+            if (attached.sites == 0) {
+                attachedSitesByClient.remove(identity);
+            }
+        }
+    }
+
+    /** Notes a lease message, which its origin sent before now. */
+    void handleLease(int originSiteId, long nowNanos) {
+        leaseEndNanosBySite[originSiteId] = nowNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS;
+    }
+
+    /** Runs acknowledge once the client's commit at seqno is visible at every site that may answer the client. */
+    void awaitVisibility(LocalClient client, long seqno, Runnable acknowledge) {
+        AttachedSites attached = attachedSitesByClient.get(client.identity);
+        long otherSites = attached == null ? 0 : attached.sites & ~(1L << siteId);
+        if (otherSites == 0) {
+            acknowledge.run();
+            return;
+        }
+        long startNanos = scheduler.getNanoTime();
+        int[] remainingCount = {Long.bitCount(otherSites)};
+        Runnable release = () -> {
+            if (--remainingCount[0] == 0) {
+                counters.attachmentWaits.increment();
+                counters.attachmentWaitNanos.add(scheduler.getNanoTime() - startNanos);
+                acknowledge.run();
+            }
+        };
+        for (long rest = otherSites; rest != 0; rest &= rest - 1) {
+            int peerSiteId = Long.numberOfTrailingZeros(rest);
+            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanosBySite[peerSiteId], release));
+            releaseWaiters(peerSiteId, startNanos);
+        }
+    }
+
+    /** Reports publishedSeqno at once to those of originSites, a bit set, whose commits may wait for this site. */
+    void reportProgress(long originSites, long publishedSeqno) {
+        for (long rest = originSites; rest != 0; rest &= rest - 1) {
+            int peerSiteId = Long.numberOfTrailingZeros(rest);
+            if (peerSiteId != siteId && sharedClientCountBySite[peerSiteId] > 0) {
+                cluster.sendToPeer(peerSiteId, encodeProgress(publishedSeqno));
+            }
+        }
+    }
+
+    void handleProgress(int peerSiteId, byte[] message) {
+        ByteReader in = new ByteReader(message);
+        if (in.readByte() == PROGRESS_FORMAT_VERSION) {
+            appliedSeqnoBySite.accumulateAndGet(peerSiteId, in.readVarLong(), Math::max);
+            releaseWaiters(peerSiteId, scheduler.getNanoTime());
+        }
+    }
+
+    void tick(long nowNanos) {
+        for (int peerSiteId = 1; peerSiteId <= Configuration.MAX_SITE_ID; peerSiteId++) {
+            releaseWaiters(peerSiteId, nowNanos);
+        }
+        if (nowNanos - nextProgressNanos >= 0) {
+            nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
+            byte[] progress = encodeProgress(store.getPublishedSeqno());
+            for (Cluster.Site peer : cluster.getSites()) {
+                if (peer.id() != siteId) {
+                    cluster.sendToPeer(peer.id(), progress);
+                }
+            }
+        }
+        if (nowNanos - nextIdleCheckNanos >= 0) {
+            nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
+            detachIdleClients();
+        }
+    }
+
+    private void detachIdleClients() {
+        for (LocalClient client : localClients.values()) {
+            if (client.isUsed) {
+                client.isUsed = false;
+            } else {
+                client.isRetired = true;
+                localClients.remove(client.identity, client);
+            }
+        }
+        // This also covers the clients of an earlier run, and detach messages that were lost. If the client attaches
+        // again meanwhile, its row gets a new seqno and the detach has no effect.
+        attachedSitesByClient.forEach((identity, attached) -> {
+            if ((attached.sites & 1L << siteId) != 0 && !localClients.containsKey(identity)) {
+                submitter.send(new Message.Detach(identity, attached.localAttachSeqno));
+            }
+        });
+    }
+
+    private void releaseWaiters(int peerSiteId, long nowNanos) {
+        ArrayDeque<Waiter> waiters = waitersBySite.get(peerSiteId);
+        for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
+            if (appliedSeqnoBySite.get(peerSiteId) < waiter.seqno() && nowNanos - waiter.deadlineNanos() < 0) {
+                return;
+            }
+            waiters.remove().release().run();
+        }
+    }
+
+    private void setSites(AttachedSites attached, long sites) {
+        addToSharedCounts(attached.sites, -1);
+        attached.sites = sites;
+        addToSharedCounts(sites, 1);
+    }
+
+    private void addToSharedCounts(long sites, int delta) {
+        for (long rest = (sites & 1L << siteId) == 0 ? 0 : sites; rest != 0; rest &= rest - 1) {
+            sharedClientCountBySite[Long.numberOfTrailingZeros(rest)] += delta;
+        }
+    }
+
+    private static byte[] encodeProgress(long appliedSeqno) {
+        return new ByteWriter(16)
+                .writeByte(PROGRESS_FORMAT_VERSION)
+                .writeVarLong(appliedSeqno)
+                .toByteArray();
+    }
+}

@@ -1,0 +1,228 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.KeyDescription;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.Step;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an update transaction from its COMMIT to the answer: early abort, admission, submission, outcome. */
+final class Committer {
+    /** Applying a large transaction takes time, so its timeout grows by this much for each chunk. */
+    private static final long TIMEOUT_NANOS_PER_CHUNK = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long DISCARD_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SiteServices site;
+    private final CommitEncoder encoder;
+
+    Committer(SiteServices site) {
+        this.site = site;
+        this.encoder = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter);
+    }
+
+    /** Starts the commit and takes over the transaction's resources, unless it throws {@link SqlException}. */
+    CompletableFuture<Long> commit(
+            RecordingTransaction transaction,
+            long transactionTimestamp,
+            byte @Nullable [] requestKey,
+            Attachments.LocalClient client,
+            ReadGate gate) {
+        CompletableFuture<Void> leaseWait = site.lease.awaitCurrent();
+        if (leaseWait.isDone() && !site.lease.isCurrent()) {
+            throw gate.createRefusal(true);
+        }
+        List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()
+                ? encoder.createReplayableSteps(transaction)
+                : List.of(CommitEncoder.createPlainStep(transaction));
+        Message.Commit message =
+                new Message.Commit(transaction.getSnapshotSeqno(), transactionTimestamp, requestKey, steps, 0, 0);
+        PendingCommit pending = new PendingCommit(transaction, client, gate, message);
+        if (pending.hasPendingWrites) {
+            Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
+            if (conflict != null) {
+                site.counters.earlyAborts.increment();
+                site.hotRows.countEarlyAbort(conflict.key());
+                throw pending.createConflictError(conflict);
+            }
+        }
+        // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
+        site.admission.admitCommit(!transaction.isLarge());
+        if (pending.hasPendingWrites) {
+            site.earlyAbort.addPendingWrites(message, pending);
+        }
+        transaction.releaseSnapshot();
+        if (leaseWait.isDone()) {
+            pending.send();
+        } else {
+            Futures.whenDone(leaseWait, _ -> pending.sendIfCurrent());
+        }
+        return pending.future;
+    }
+
+    /** A transaction between its admission and its answer. */
+    private final class PendingCommit {
+        final CompletableFuture<Long> future = new CompletableFuture<>();
+        final RecordingTransaction transaction;
+        final Attachments.LocalClient client;
+        final ReadGate gate;
+        final Message.Commit message;
+        final boolean hasPendingWrites;
+        final long deadlineNanos;
+        long submitNanos;
+
+        PendingCommit(
+                RecordingTransaction transaction,
+                Attachments.LocalClient client,
+                ReadGate gate,
+                Message.Commit message) {
+            this.transaction = transaction;
+            this.client = client;
+            this.gate = gate;
+            this.message = message;
+            this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
+            this.deadlineNanos =
+                    gate.getCommitStartNanos(site.scheduler.getNanoTime()) + Submitter.DEFAULT_TIMEOUT_NANOS;
+        }
+
+        void sendIfCurrent() {
+            if (site.lease.isCurrent()) {
+                send();
+            } else {
+                abandon(gate.createRefusal(true));
+            }
+        }
+
+        void send() {
+            if (transaction.isLarge()) {
+                sendChunks();
+                return;
+            }
+            submitNanos = site.scheduler.getNanoTime();
+            long timeoutNanos = Math.max(Submitter.MIN_TIMEOUT_NANOS, deadlineNanos - submitNanos);
+            Futures.whenDone(
+                    site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos), this::handleDelivery);
+        }
+
+        private void sendChunks() {
+            List<Step> chunks = CommitEncoder.splitIntoChunks(message.steps().getFirst());
+            long groupId = site.nextRandomLong();
+            Message.Commit last = new Message.Commit(
+                    message.snapshotSeqno(), 0, message.requestKey(), List.of(), groupId, chunks.size());
+            long timeoutNanos = Submitter.DEFAULT_TIMEOUT_NANOS + chunks.size() * TIMEOUT_NANOS_PER_CHUNK;
+            ChunkSender sender = new ChunkSender(site, groupId, chunks, isSent -> {
+                if (!isSent) {
+                    discardChunks(groupId);
+                    abandon(site.lease.isCurrent() ? createDroppedError() : gate.createRefusal(true));
+                    return;
+                }
+                Futures.whenDone(site.submitter.submit(MessageCodec.encodeMessage(last), timeoutNanos), delivery -> {
+                    if (!(delivery instanceof Submitter.Applied)) {
+                        discardChunks(groupId);
+                    }
+                    handleDelivery(delivery);
+                });
+            });
+            sender.start();
+        }
+
+        private void handleDelivery(Submitter.Delivery delivery) {
+            switch (delivery) {
+                case Submitter.Applied applied -> {
+                    if (transaction.isLarge()) {
+                        site.admission.handleAbandonedCommit();
+                    } else {
+                        site.admission.handleAppliedCommit(site.scheduler.getNanoTime() - submitNanos);
+                    }
+                    releaseResources();
+                    handleOutcome(applied.seqno(), applied.outcome());
+                }
+                case Submitter.Dropped _ -> abandon(createDroppedError());
+                case Submitter.TimedOut _ -> abandon(createUnknownOutcomeError());
+            }
+        }
+
+        private void handleOutcome(long seqno, Outcome outcome) {
+            if (outcome instanceof Outcome.Conflict conflict) {
+                future.completeExceptionally(createConflictError(conflict));
+                return;
+            }
+            if (outcome instanceof Outcome.Failed failed) {
+                // A duplicate's error tells the client that its request has committed, so it waits like a commit.
+                site.attachments.awaitVisibility(client, seqno, () -> future.completeExceptionally(failed.error()));
+                return;
+            }
+            if (outcome instanceof Outcome.Replayed replayed) {
+                replaceHeldResults(replayed.results());
+            }
+            site.attachments.awaitVisibility(client, seqno, () -> future.complete(seqno));
+        }
+
+        private void replaceHeldResults(List<@Nullable BufferedResult> results) {
+            for (int index = transaction.getReceivedStepCount(); index < results.size(); index++) {
+                BufferedResult result = results.get(index);
+                CapturedStatement statement = transaction.getSteps().get(index).statement();
+                if (result != null && statement != null) {
+                    statement.result().setReplayed(result);
+                }
+            }
+        }
+
+        private void abandon(SqlException error) {
+            site.admission.handleAbandonedCommit();
+            releaseResources();
+            future.completeExceptionally(error);
+        }
+
+        private void releaseResources() {
+            transaction.releaseResources();
+            if (hasPendingWrites) {
+                site.earlyAbort.removePendingWrites(message, this);
+            }
+        }
+
+        SqlException createConflictError(Outcome.Conflict conflict) {
+            KeyDescription key = site.describeKey(conflict.key());
+            return new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to a concurrent update of " + key.tableName() + " at "
+                                    + key.keyText())
+                    .withDetail("The transaction is aborted because " + conflict.reason() + ".")
+                    .withHint("Retry the transaction.")
+                    .withTable(key.tableName());
+        }
+
+        private SqlException createUnknownOutcomeError() {
+            site.counters.unknownOutcomes.increment();
+            return new SqlException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the outcome of the transaction is unknown: site %d lost its majority after the broadcast"
+                                    .formatted(site.config.siteId()))
+                    .withHint(
+                            message.requestKey() != null
+                                    ? "Call ordo_resolve_request with its request id at another site."
+                                    : "Check its effect at another site. Set ordo.request_id to make that easy.");
+        }
+    }
+
+    private void discardChunks(long groupId) {
+        Futures.whenDone(site.submitter.submit(new Message.DiscardChunks(groupId)), delivery -> {
+            if (!(delivery instanceof Submitter.Applied) && !site.lease.isRevoked()) {
+                site.scheduler.schedule(() -> discardChunks(groupId), DISCARD_RETRY_NANOS);
+            }
+        });
+    }
+
+    private static SqlException createDroppedError() {
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "transaction aborted: its submission did not reach the order")
+                .withHint("Retry the transaction.");
+    }
+}

@@ -1,0 +1,64 @@
+package dev.ordo.session;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's state for one client session. One thread at a time uses it and its transactions. */
+public final class Connection implements AutoCloseable {
+    final SiteServices site;
+    final ClientContext client;
+
+    /** The values of {@code currval}, by sequence OID. */
+    final Map<Integer, Long> currentSequenceValues = new HashMap<>();
+
+    /** The value of {@code lastval}. */
+    @Nullable
+    Long lastSequenceValue;
+
+    private Attachments.@Nullable LocalClient localClient;
+    private @Nullable SessionLocks sessionLocks;
+
+    Connection(SiteServices site, ClientContext client) {
+        this.site = site;
+        this.client = client;
+    }
+
+    /** Begins a transaction. It takes its snapshot at its first statement. End it with a commit or a rollback. */
+    public Transaction beginTransaction(TransactionOptions options) {
+        return new Transaction(this, options);
+    }
+
+    /** Forgets {@code currval} and releases the session's advisory locks, as DISCARD ALL does. */
+    public void resetState() {
+        currentSequenceValues.clear();
+        lastSequenceValue = null;
+        if (sessionLocks != null) {
+            sessionLocks.releaseAll();
+        }
+    }
+
+    /** Releases the session's advisory locks. Its transactions must have ended. */
+    @Override
+    public void close() {
+        resetState();
+    }
+
+    /** Returns the site's record of the client's current identity. */
+    Attachments.LocalClient getLocalClient() {
+        String identity = client.getClientIdentity();
+        Attachments.LocalClient cached = localClient;
+        if (cached == null || cached.isRetired() || !cached.getIdentity().equals(identity)) {
+            cached = site.attachments.getLocalClient(identity);
+            localClient = cached;
+        }
+        return cached;
+    }
+
+    SessionLocks getSessionLocks() {
+        if (sessionLocks == null) {
+            sessionLocks = new SessionLocks(site);
+        }
+        return sessionLocks;
+    }
+}

@@ -1,0 +1,52 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.Outcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Helpers for the futures of this package, which report every expected failure as a value. */
+final class Futures {
+    static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Futures.class);
+
+    private Futures() {}
+
+    @SuppressWarnings("NullAway") // Null is the only value of Void.
+    static void complete(CompletableFuture<Void> future) {
+        future.complete(null);
+    }
+
+    /** Runs action when future completes, and logs an exception that would otherwise be lost. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The returned future cannot fail.
+    static <T extends @Nullable Object> void whenDone(CompletableFuture<T> future, Consumer<T> action) {
+        future.handle((value, failure) -> {
+            try {
+                if (failure != null) {
+                    throw new IllegalStateException("a future failed unexpectedly", failure);
+                }
+                action.accept(value);
+            } catch (RuntimeException | Error e) {
+                LOGGER.error("a completion callback failed", e);
+            }
+            return true;
+        });
+    }
+
+    /** Returns the outcome of a message that is safe to send again, or throws if it failed or was not applied. */
+    static Outcome getOutcome(Submitter.Delivery delivery) {
+        if (!(delivery instanceof Submitter.Applied applied)) {
+            throw new SqlException(
+                    SqlState.CANNOT_CONNECT_NOW, "this site could not reach a majority in time; use another site");
+        }
+        if (applied.outcome() instanceof Outcome.Failed failed) {
+            throw failed.error();
+        }
+        return applied.outcome();
+    }
+}

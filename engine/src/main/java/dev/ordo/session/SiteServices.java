@@ -1,0 +1,112 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.KeyDescription;
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.SqlEngine;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.system.SystemRelations;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.SystemKeys;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The components of one site's engine, wired together. */
+final class SiteServices {
+    final EngineConfig config;
+    final Store store;
+    final Cluster cluster;
+    final Scheduler scheduler;
+    final Counters counters = new Counters();
+    final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+    final HotRows hotRows = new HotRows();
+    final SiteFunctions functions;
+    final SqlEngine sqlEngine;
+    final CatalogStore catalogStore;
+    final StateMachine stateMachine;
+    final Submitter submitter;
+    final DigestMonitor digests;
+    final RowIds rowIds = new RowIds();
+    final LeaseKeeper lease;
+    final Attachments attachments;
+    final AdmissionControl admission;
+    final Claims claims;
+    final EarlyAbort earlyAbort;
+    final SequenceBlocks sequences;
+    final SeqnoWaiters seqnoWaiters;
+    final Committer committer;
+
+    private final RandomGenerator random;
+
+    SiteServices(
+            EngineConfig config,
+            Store store,
+            Cluster cluster,
+            Scheduler scheduler,
+            RandomGenerator random,
+            List<SiteFunction> extraFunctions) {
+        this.config = config;
+        this.store = store;
+        this.cluster = cluster;
+        this.scheduler = scheduler;
+        this.random = random;
+        functions = new SiteFunctions(extraFunctions);
+        sqlEngine = new SqlEngine(functions.getSiteObjects());
+        catalogStore = new CatalogStore(SystemRelations.ALL);
+        stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
+        submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());
+        digests = new DigestMonitor(config.siteId(), cluster);
+        lease = new LeaseKeeper(store, scheduler, submitter, digests, rowIds);
+        attachments = new Attachments(config.siteId(), store, cluster, scheduler, submitter, counters);
+        admission = new AdmissionControl(store, scheduler, submitter, counters);
+        claims = new Claims(config.siteId(), store, scheduler);
+        earlyAbort = new EarlyAbort(store, stateMachine);
+        sequences = new SequenceBlocks(scheduler, submitter);
+        seqnoWaiters = new SeqnoWaiters(store, scheduler);
+        committer = new Committer(this);
+    }
+
+    /** Returns random bits. Thread-safe. */
+    long nextRandomLong() {
+        synchronized (random) {
+            return random.nextLong();
+        }
+    }
+
+    /** Runs reader on the latest snapshot, without a lease check. Its writes are dropped. */
+    <T extends @Nullable Object> T readLatest(ReadMode mode, Function<KeyValueTransaction, T> reader) {
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            if (snapshot.getSeqno() == 0) {
+                throw new SqlException(
+                        SqlState.CANNOT_CONNECT_NOW, "this site is copying the database from a peer; use another site");
+            }
+            BufferedTransaction transaction = new BufferedTransaction(snapshot, mode);
+            try {
+                return reader.apply(transaction);
+            } finally {
+                transaction.closeCursors(0);
+            }
+        }
+    }
+
+    /** Describes key by the latest catalog, without the privileges or settings of any client. */
+    KeyDescription describeKey(byte[] key) {
+        if (CatalogKeys.isVersionKey(key)) {
+            return new KeyDescription("pg_catalog", "(schema version)");
+        }
+        if (key.length == 0 || key[0] == SystemKeys.SYSTEM_PREFIX) {
+            return new KeyDescription("advisory lock", HexFormat.of().formatHex(key));
+        }
+        OriginContext context = new OriginContext(new Connection(this, SystemClient.INSTANCE));
+        return readLatest(ReadMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));
+    }
+}

@@ -1,0 +1,50 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks read sets against the current state. The answer depends on the stored rows alone: the store's index of recent
+ * writes only lets it skip rows that cannot have changed.
+ */
+final class Certifier {
+    private final StoreWriter state;
+
+    Certifier(StoreWriter state) {
+        this.state = state;
+    }
+
+    /** Returns the first of reads whose result has changed since snapshotSeqno, or null. */
+    @Nullable
+    Read findChangedRead(List<Read> reads, long snapshotSeqno) {
+        for (int i = 0; i < reads.size(); i++) {
+            Read read = reads.get(i);
+            boolean mayHaveChanged = read.kind() == Read.Kind.RANGE
+                    ? state.mayHaveChanged(read.key(), read.end(), snapshotSeqno)
+                    : read.isPointRead() && state.mayHaveChanged(read.key(), snapshotSeqno);
+            if (mayHaveChanged && !read.isUnchanged(state, snapshotSeqno, ReadMode.BLOCKING)) {
+                return read;
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #findChangedRead}, for reads in key order. A bulk insert into an empty range costs one seek. */
+    @Nullable
+    Read findChangedSortedRead(List<Read> reads, long snapshotSeqno) {
+        if (!reads.isEmpty() && reads.stream().allMatch(read -> read.kind() == Read.Kind.ABSENT)) {
+            byte[] lastKey = reads.getLast().key();
+            byte[] end = Arrays.copyOf(lastKey, lastKey.length + 1);
+            try (Cursor rows = state.scan(reads.getFirst().key(), end, false, ReadMode.BLOCKING)) {
+                if (!rows.next()) {
+                    return null;
+                }
+            }
+        }
+        return findChangedRead(reads, snapshotSeqno);
+    }
+}

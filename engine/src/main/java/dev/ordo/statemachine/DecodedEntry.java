@@ -1,0 +1,75 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
+import java.util.List;
+
+/** An entry of the order with its messages and, once it is applied, their outcomes. */
+public final class DecodedEntry {
+    private static final MessageCodec.Batch NO_BATCH = new MessageCodec.Batch(0, List.of());
+
+    private final Entry entry;
+    private final MessageCodec.Batch batch;
+    private final int originSiteId;
+    private final long payloadHash;
+    private final Outcome[] outcomes;
+    private long stateDigest;
+
+    /** Decodes entry. This needs no state, so it runs off the apply thread. */
+    public DecodedEntry(Entry entry) {
+        this.entry = entry;
+        if (entry.body() instanceof Payload payload) {
+            batch = MessageCodec.decodeBatch(payload.data());
+            originSiteId = payload.originSiteId();
+            payloadHash = Hashes.hashBytes(payload.data());
+        } else {
+            batch = NO_BATCH;
+            originSiteId = 0;
+            payloadHash = 0;
+        }
+        outcomes = new Outcome[batch.messages().size()];
+    }
+
+    public Entry getEntry() {
+        return entry;
+    }
+
+    public long getSeqno() {
+        return entry.seqno();
+    }
+
+    /** Returns the site that submitted the entry, or 0 for an entry of the broadcast itself. */
+    public int getOriginSiteId() {
+        return originSiteId;
+    }
+
+    public long getBatchId() {
+        return batch.id();
+    }
+
+    public List<Message> getMessages() {
+        return batch.messages();
+    }
+
+    /** Returns the outcome of the message at index. The entry must have been applied. */
+    public Outcome getOutcome(int index) {
+        return outcomes[index];
+    }
+
+    /** Returns the digest of the order and its effects through this entry. The entry must have been applied. */
+    public long getStateDigest() {
+        return stateDigest;
+    }
+
+    long getPayloadHash() {
+        return payloadHash;
+    }
+
+    void setOutcome(int index, Outcome outcome) {
+        outcomes[index] = outcome;
+    }
+
+    void setStateDigest(long stateDigest) {
+        this.stateDigest = stateDigest;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.ValueCodec;
+import dev.ordo.sql.type.SqlType;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What replay needs to execute one statement again.
+ *
+ * @param definitionId the statement's id in the {@link StatementDictionary}, or 0 if inlineDefinition is given
+ * @param parameters the result of {@link #encodeParameters}
+ * @param capturedValues the nondeterministic inputs, as pairs of a {@link CapturedValues} tag and a value
+ * @param resultDigest the result of {@link #computeResultDigest} if the client has received the result, else null
+ * @param hasExposedRows whether the client has received rows, and not only a row count
+ * @param hasUnrecordedReads whether SKIP LOCKED read rows that are not in the read set
+ */
+public record Invocation(
+        long definitionId,
+        @Nullable StatementDefinition inlineDefinition,
+        byte[] parameters,
+        long[] capturedValues,
+        byte @Nullable [] resultDigest,
+        boolean hasExposedRows,
+        boolean hasUnrecordedReads) {
+    private static final int DIGEST_BYTES = 16;
+    private static final int IS_RECEIVED = 1;
+    private static final int HAS_EXPOSED_ROWS = 2;
+    private static final int HAS_UNRECORDED_READS = 4;
+
+    /** Encodes the parameter values of statement. */
+    public static byte[] encodeParameters(PreparedSql statement, @Nullable Object[] values) {
+        List<SqlType> types = statement.getParameterTypes();
+        ByteWriter out = new ByteWriter(128);
+        for (int i = 0; i < types.size(); i++) {
+            ValueCodec.encode(out, types.get(i), values[i]);
+        }
+        return out.toByteArray();
+    }
+
+    @Nullable
+    Object[] decodeParameters(PreparedSql statement) {
+        List<SqlType> types = statement.getParameterTypes();
+        ByteReader in = new ByteReader(parameters);
+        @Nullable Object[] values = new Object[types.size()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = ValueCodec.decode(in, types.get(i));
+        }
+        return values;
+    }
+
+    /**
+     * Returns the encoded result itself if it is shorter than 16 bytes, else the first 128 bits of its SHA-256. The
+     * encoding delimits every value and marks nulls; the column types are in the {@link StatementDefinition}.
+     */
+    public static byte[] computeResultDigest(PreparedSql statement, BufferedResult result) {
+        List<ResultColumn> columns = statement.getColumns();
+        ByteWriter out = new ByteWriter(32).writeVarLong(result.rowCount());
+        for (@Nullable Object[] row : result.rows()) {
+            for (int i = 0; i < columns.size(); i++) {
+                ValueCodec.encode(out, columns.get(i).type(), row[i]);
+            }
+        }
+        if (out.size() < DIGEST_BYTES) {
+            return out.toByteArray();
+        }
+        try {
+            return Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(out.toByteArray()), DIGEST_BYTES);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK provides SHA-256", e);
+        }
+    }
+
+    /** Returns about the size of the encoding. */
+    public int getByteCount() {
+        return parameters.length
+                + Long.BYTES * capturedValues.length
+                + (inlineDefinition == null ? 0 : inlineDefinition.getByteCount());
+    }
+
+    void encode(ByteWriter out) {
+        out.writeByte((resultDigest != null ? IS_RECEIVED : 0)
+                | (hasExposedRows ? HAS_EXPOSED_ROWS : 0)
+                | (hasUnrecordedReads ? HAS_UNRECORDED_READS : 0));
+        out.writeVarLong(definitionId);
+        if (inlineDefinition != null) {
+            out.writeSizedBytes(inlineDefinition.getEncoding());
+        }
+        out.writeSizedBytes(parameters).writeVarInt(capturedValues.length);
+        for (long value : capturedValues) {
+            out.writeSignedVarLong(value);
+        }
+        if (resultDigest != null) {
+            out.writeSizedBytes(resultDigest);
+        }
+    }
+
+    static Invocation decode(ByteReader in) {
+        int flags = in.readByte();
+        long definitionId = in.readVarLong();
+        StatementDefinition inlineDefinition = definitionId == 0 ? new StatementDefinition(in.readSizedBytes()) : null;
+        byte[] parameters = in.readSizedBytes();
+        long[] capturedValues = new long[in.readVarInt()];
+        for (int i = 0; i < capturedValues.length; i++) {
+            capturedValues[i] = in.readSignedVarLong();
+        }
+        return new Invocation(
+                definitionId,
+                inlineDefinition,
+                parameters,
+                capturedValues,
+                (flags & IS_RECEIVED) != 0 ? in.readSizedBytes() : null,
+                (flags & HAS_EXPOSED_ROWS) != 0,
+                (flags & HAS_UNRECORDED_READS) != 0);
+    }
+}

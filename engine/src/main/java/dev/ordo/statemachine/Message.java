@@ -1,0 +1,75 @@
+package dev.ordo.statemachine;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An input of the state machine. An entry's payload is a batch of them; {@link MessageCodec} has the format. */
+public sealed interface Message {
+    /**
+     * Asks to commit a transaction.
+     *
+     * @param timestamp its {@code now()}
+     * @param requestKey the result of {@link RequestTable#createRequestKey}, or null
+     * @param chunkGroupId with chunkCount, the {@link Chunk} messages that hold its reads and writes instead of steps
+     * @param chunkCount 0 unless the transaction is large
+     */
+    record Commit(
+            long snapshotSeqno,
+            long timestamp,
+            byte @Nullable [] requestKey,
+            List<Step> steps,
+            long chunkGroupId,
+            int chunkCount)
+            implements Message {}
+
+    /**
+     * A part of a large transaction, which is stored until its {@link Commit}.
+     *
+     * @param step an encoded {@link Step} with either reads or writes, in key order. Reads precede writes
+     */
+    record Chunk(long groupId, int index, byte[] step) implements Message {}
+
+    /** Deletes the stored chunks of a transaction that its origin has given up. */
+    record DiscardChunks(long groupId) implements Message {}
+
+    /**
+     * A site's periodic no-op. Applying its own renews the site's lease.
+     *
+     * @param wallClockMillis the origin's clock, from which the ordered time is derived
+     * @param supportedVersion the highest cluster version that the origin implements
+     * @param digestSeqno with digest, a recent state digest of the origin; 0 if it has none yet
+     * @param needsRowIds whether the origin asks for a new block of row ids
+     */
+    record Lease(long wallClockMillis, int supportedVersion, long digestSeqno, long digest, boolean needsRowIds)
+            implements Message {}
+
+    /** Has no effect. Once applied, everything that was ordered before its submission is applied too. */
+    record Barrier() implements Message {}
+
+    /** Announces that the client reads at the origin. */
+    record Attach(String clientIdentity) implements Message {}
+
+    /** Undoes the {@link Attach} at attachSeqno, unless the client has attached again. */
+    record Detach(String clientIdentity, long attachSeqno) implements Message {}
+
+    /** Makes the outcome of a request id final: it is barred unless it has committed. */
+    record ResolveRequest(byte[] requestKey) implements Message {}
+
+    /** Reserves up to valueCount values of a sequence for the origin. */
+    record ReserveSequence(int sequenceOid, int generation, int valueCount) implements Message {}
+
+    /** Adds a statement to the {@link StatementDictionary}. */
+    record Define(StatementDefinition definition) implements Message {}
+
+    /** Turns replay on or off. */
+    record SetReplay(boolean isEnabled) implements Message {}
+
+    /** Sets the least time for which request ids are remembered. */
+    record SetRequestRetention(long seconds) implements Message {}
+
+    /** Takes or releases a session-level advisory lock for the session ownerId of the origin. */
+    record ChangeLock(long lockId, long ownerId, boolean isAcquire) implements Message {}
+
+    /** An administrative command, which the state machine passes on uninterpreted. */
+    record Command(byte[] command) implements Message {}
+}

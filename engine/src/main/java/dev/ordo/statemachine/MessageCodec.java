@@ -1,0 +1,179 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * The format of payloads. A payload is a version byte, the 8-byte batch id, the varint size of the messages, and the
+ * messages, as one LZ4 block if that is smaller than their size. A message is a type byte and its fields.
+ */
+public final class MessageCodec {
+    /** A decoded payload. The origin matches it to its submission by the id. */
+    public record Batch(long id, List<Message> messages) {}
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_HEADER_BYTES = 14;
+    private static final int MIN_COMPRESSED_BYTES = 192;
+
+    private static final int COMMIT = 1;
+    private static final int CHUNK = 2;
+    private static final int DISCARD_CHUNKS = 3;
+    private static final int LEASE = 4;
+    private static final int BARRIER = 5;
+    private static final int ATTACH = 6;
+    private static final int DETACH = 7;
+    private static final int RESOLVE_REQUEST = 8;
+    private static final int RESERVE_SEQUENCE = 9;
+    private static final int DEFINE = 10;
+    private static final int SET_REPLAY = 11;
+    private static final int SET_REQUEST_RETENTION = 12;
+    private static final int CHANGE_LOCK = 13;
+    private static final int COMMAND = 14;
+
+    private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
+    private static final LZ4SafeDecompressor DECOMPRESSOR =
+            LZ4Factory.safeInstance().safeDecompressor();
+
+    private MessageCodec() {}
+
+    /** Returns the payload for the concatenated results of {@link #encodeMessage} in messages. */
+    public static byte[] encodeBatch(long batchId, ByteWriter messages) {
+        int size = messages.size();
+        ByteWriter out = new ByteWriter(MAX_HEADER_BYTES + size);
+        out.writeByte(FORMAT_VERSION).writeLong(batchId).writeVarInt(size);
+        if (size >= MIN_COMPRESSED_BYTES) {
+            byte[] compressed = new byte[COMPRESSOR.maxCompressedLength(size)];
+            int compressedSize = COMPRESSOR.compress(messages.array(), 0, size, compressed, 0);
+            if (compressedSize < size) {
+                return out.writeBytes(compressed, 0, compressedSize).toByteArray();
+            }
+        }
+        return out.writeBytes(messages.array(), 0, size).toByteArray();
+    }
+
+    /** Decodes a payload. It throws if the payload comes from a newer version, which must halt the site. */
+    public static Batch decodeBatch(byte[] payload) {
+        ByteReader in = new ByteReader(payload);
+        checkVersion("payload", in.readByte(), FORMAT_VERSION);
+        long batchId = in.readLong();
+        int size = in.readVarInt();
+        if (in.remaining() < size) {
+            byte[] decompressed = new byte[size];
+            DECOMPRESSOR.decompress(payload, in.position(), in.remaining(), decompressed, 0);
+            in = new ByteReader(decompressed);
+        }
+        List<Message> messages = new ArrayList<>();
+        while (in.hasRemaining()) {
+            messages.add(decodeMessage(in));
+        }
+        return new Batch(batchId, messages);
+    }
+
+    static void checkVersion(String formatName, int version, int supportedVersion) {
+        if (version != supportedVersion) {
+            throw new IllegalStateException("unknown %s format: version=%d, supportedVersion=%d; upgrade this site"
+                    .formatted(formatName, version, supportedVersion));
+        }
+    }
+
+    public static ByteWriter encodeMessage(Message message) {
+        ByteWriter out = new ByteWriter(message instanceof Message.Commit ? 768 : 48);
+        return switch (message) {
+            case Message.Commit commit -> encodeCommit(commit, out.writeByte(COMMIT));
+            case Message.Chunk chunk ->
+                out.writeByte(CHUNK)
+                        .writeLong(chunk.groupId())
+                        .writeVarInt(chunk.index())
+                        .writeSizedBytes(chunk.step());
+            case Message.DiscardChunks discard -> out.writeByte(DISCARD_CHUNKS).writeLong(discard.groupId());
+            case Message.Lease lease ->
+                out.writeByte(LEASE)
+                        .writeVarLong(lease.wallClockMillis())
+                        .writeVarInt(lease.supportedVersion())
+                        .writeVarLong(lease.digestSeqno())
+                        .writeLong(lease.digest())
+                        .writeBoolean(lease.needsRowIds());
+            case Message.Barrier _ -> out.writeByte(BARRIER);
+            case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
+            case Message.Detach detach ->
+                out.writeByte(DETACH).writeString(detach.clientIdentity()).writeVarLong(detach.attachSeqno());
+            case Message.ResolveRequest resolve ->
+                out.writeByte(RESOLVE_REQUEST).writeSizedBytes(resolve.requestKey());
+            case Message.ReserveSequence reserve ->
+                out.writeByte(RESERVE_SEQUENCE)
+                        .writeVarInt(reserve.sequenceOid())
+                        .writeVarInt(reserve.generation())
+                        .writeVarInt(reserve.valueCount());
+            case Message.Define define ->
+                out.writeByte(DEFINE).writeSizedBytes(define.definition().getEncoding());
+            case Message.SetReplay setting -> out.writeByte(SET_REPLAY).writeBoolean(setting.isEnabled());
+            case Message.SetRequestRetention setting ->
+                out.writeByte(SET_REQUEST_RETENTION).writeVarLong(setting.seconds());
+            case Message.ChangeLock lock ->
+                out.writeByte(CHANGE_LOCK)
+                        .writeLong(lock.lockId())
+                        .writeLong(lock.ownerId())
+                        .writeBoolean(lock.isAcquire());
+            case Message.Command command -> out.writeByte(COMMAND).writeSizedBytes(command.command());
+        };
+    }
+
+    private static Message decodeMessage(ByteReader in) {
+        int type = in.readByte();
+        return switch (type) {
+            case COMMIT -> decodeCommit(in);
+            case CHUNK -> new Message.Chunk(in.readLong(), in.readVarInt(), in.readSizedBytes());
+            case DISCARD_CHUNKS -> new Message.DiscardChunks(in.readLong());
+            case LEASE ->
+                new Message.Lease(in.readVarLong(), in.readVarInt(), in.readVarLong(), in.readLong(), in.readBoolean());
+            case BARRIER -> new Message.Barrier();
+            case ATTACH -> new Message.Attach(in.readString());
+            case DETACH -> new Message.Detach(in.readString(), in.readVarLong());
+            case RESOLVE_REQUEST -> new Message.ResolveRequest(in.readSizedBytes());
+            case RESERVE_SEQUENCE -> new Message.ReserveSequence(in.readVarInt(), in.readVarInt(), in.readVarInt());
+            case DEFINE -> new Message.Define(new StatementDefinition(in.readSizedBytes()));
+            case SET_REPLAY -> new Message.SetReplay(in.readBoolean());
+            case SET_REQUEST_RETENTION -> new Message.SetRequestRetention(in.readVarLong());
+            case CHANGE_LOCK -> new Message.ChangeLock(in.readLong(), in.readLong(), in.readBoolean());
+            case COMMAND -> new Message.Command(in.readSizedBytes());
+            default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");
+        };
+    }
+
+    private static ByteWriter encodeCommit(Message.Commit commit, ByteWriter out) {
+        out.writeVarLong(commit.snapshotSeqno()).writeSignedVarLong(commit.timestamp());
+        byte[] requestKey = commit.requestKey();
+        out.writeBoolean(requestKey != null);
+        if (requestKey != null) {
+            out.writeSizedBytes(requestKey);
+        }
+        out.writeVarInt(commit.chunkCount());
+        if (commit.chunkCount() > 0) {
+            out.writeLong(commit.chunkGroupId());
+        }
+        out.writeVarInt(commit.steps().size());
+        for (Step step : commit.steps()) {
+            step.encode(out);
+        }
+        return out;
+    }
+
+    private static Message.Commit decodeCommit(ByteReader in) {
+        long snapshotSeqno = in.readVarLong();
+        long timestamp = in.readSignedVarLong();
+        byte[] requestKey = in.readBoolean() ? in.readSizedBytes() : null;
+        int chunkCount = in.readVarInt();
+        long chunkGroupId = chunkCount > 0 ? in.readLong() : 0;
+        Step[] steps = new Step[in.readVarInt()];
+        for (int i = 0; i < steps.length; i++) {
+            steps[i] = Step.decode(in);
+        }
+        return new Message.Commit(snapshotSeqno, timestamp, requestKey, Arrays.asList(steps), chunkGroupId, chunkCount);
+    }
+}

@@ -1,0 +1,33 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.error.SqlException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of one {@link Message}. It is the same at every site. */
+public sealed interface Outcome {
+    /** The outcome of a certified transaction, and of every message without a result of its own. */
+    Outcome APPLIED = new Applied();
+
+    /** The message took effect as it was sent. */
+    record Applied() implements Outcome {}
+
+    /**
+     * The transaction failed certification at conflictKey, and committed through replay.
+     *
+     * @param results by step: the new result, or null if the step was not executed again
+     */
+    record Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results) implements Outcome {}
+
+    /** The transaction aborted because the row or range at key changed, for the given reason. */
+    record Conflict(byte[] key, String reason) implements Outcome {}
+
+    /** The message failed with an error for its client. */
+    record Failed(SqlException error) implements Outcome {}
+
+    /** The answer to a {@link Message.ResolveRequest} (whether it committed) or a {@link Message.ChangeLock}. */
+    record Answer(boolean value) implements Outcome {}
+
+    /** A block of sequence values or row ids. */
+    record Block(long firstValue, long valueCount) implements Outcome {}
+}

@@ -1,0 +1,164 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.SqlTimeZone;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gives replayed statements the inputs that the origin captured, and enforces the replay budget. */
+final class ReplayContext implements ExecutionContext {
+    /** Ends a replay. It is no {@link SqlException}, so that no SQL exception handler catches it. */
+    static final class Abort extends RuntimeException {
+        Abort(String reason) {
+            super(reason, null, false, false);
+        }
+    }
+
+    private final KeyValueTransaction transaction;
+    private final long transactionTimestamp;
+    private StatementDefinition.@Nullable Fields definition;
+    private long[] capturedValues = {};
+
+    /** By tag: the index in capturedValues at which the search for its next value starts. */
+    private @Nullable Map<Long, Integer> nextIndexByTag;
+
+    private @Nullable DeferredConstraints deferredConstraints;
+    private long chargedRowCount;
+    private long chargedWork;
+
+    ReplayContext(KeyValueTransaction transaction, long transactionTimestamp) {
+        this.transaction = transaction;
+        this.transactionTimestamp = transactionTimestamp;
+    }
+
+    void beginStatement(StatementDefinition.Fields definition, long[] capturedValues) {
+        this.definition = definition;
+        this.capturedValues = capturedValues;
+        nextIndexByTag = null;
+    }
+
+    boolean hasDeferredChecks() {
+        return deferredConstraints != null && !deferredConstraints.isEmpty();
+    }
+
+    private long takeCapturedValue(long tag) {
+        if (nextIndexByTag == null) {
+            nextIndexByTag = new HashMap<>();
+        }
+        int index = findCapturedValue(tag, nextIndexByTag.getOrDefault(tag, 0));
+        nextIndexByTag.put(tag, index + 2);
+        return capturedValues[index + 1];
+    }
+
+    private int findCapturedValue(long tag, int fromIndex) {
+        for (int index = fromIndex; index < capturedValues.length; index += 2) {
+            if (capturedValues[index] == tag) {
+                return index;
+            }
+        }
+        throw new Abort("replay needs more sequence, random or clock values than the first execution used");
+    }
+
+    @Override
+    public String getRoleName() {
+        return Objects.requireNonNull(definition).roleName();
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return Objects.requireNonNull(definition).searchPath();
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return Objects.requireNonNull(definition).timeZone();
+    }
+
+    @Override
+    public long getTransactionTimestamp() {
+        return transactionTimestamp;
+    }
+
+    @Override
+    public long getStatementTimestamp() {
+        return capturedValues[findCapturedValue(CapturedValues.STATEMENT_TIMESTAMP, 0) + 1];
+    }
+
+    @Override
+    public long getClockTimestamp() {
+        return takeCapturedValue(CapturedValues.CLOCK_TIMESTAMP);
+    }
+
+    @Override
+    public long nextRandomLong() {
+        return takeCapturedValue(CapturedValues.RANDOM_BITS);
+    }
+
+    @Override
+    public long nextRowId() {
+        return takeCapturedValue(CapturedValues.ROW_ID);
+    }
+
+    @Override
+    public long nextSequenceValue(Sequence sequence) {
+        return takeCapturedValue(CapturedValues.getSequenceTag(sequence.oid()));
+    }
+
+    @Override
+    public long getCurrentSequenceValue(@Nullable Sequence sequence) {
+        throw new Abort("replay cannot call currval or lastval");
+    }
+
+    @Override
+    public void setCurrentSequenceValue(Sequence sequence, long value) {
+        throw new Abort("replay cannot call setval");
+    }
+
+    @Override
+    public void chargeRows(int rowCount) {
+        chargedRowCount += rowCount;
+        if (chargedRowCount > Replayer.MAX_ROW_COUNT) {
+            throw new Abort("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
+        }
+    }
+
+    @Override
+    public void chargeWork(long units) {
+        chargedWork += Math.min(units, Integer.MAX_VALUE);
+        if (chargedWork > Replayer.MAX_BYTE_COUNT) {
+            throw new Abort("replay exceeds maxByteCount=" + Replayer.MAX_BYTE_COUNT);
+        }
+    }
+
+    /** Drops the notice: the client has got those of the first execution. */
+    @Override
+    public void sendNotice(String severity, SqlException notice) {}
+
+    @Override
+    public DeferredConstraints getDeferredConstraints() {
+        if (deferredConstraints == null) {
+            deferredConstraints = new DeferredConstraints();
+        }
+        return deferredConstraints;
+    }
+
+    @Override
+    public List<@Nullable Object[]> readSiteRelation(String name) {
+        throw new Abort("replay cannot read " + name);
+    }
+
+    @Override
+    public @Nullable Object callSiteFunction(String name, Object[] arguments) {
+        if (!TransactionLocks.isLockFunction(name)) {
+            throw new Abort("replay cannot call " + name);
+        }
+        return TransactionLocks.acquire(name, arguments, transaction);
+    }
+}

@@ -1,0 +1,241 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.SqlEngine;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.WouldBlockException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes what a transaction that failed certification does when it runs alone on the current state.
+ *
+ * <p>A statement is a deterministic function of its reads. So only the steps whose reads have changed are executed
+ * again, and those that read a key which such a step wrote, in either execution. The others keep their writes.
+ */
+public final class Replayer {
+    /** The budget of one transaction's replay, in rows read or written. */
+    public static final int MAX_ROW_COUNT = 10_000;
+
+    /** The budget of one transaction's replay in bytes: of its writes, and of the work of its functions. */
+    public static final int MAX_BYTE_COUNT = 4 << 20;
+
+    /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
+    public record Result(Outcome outcome, List<Write> writes) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replayer.class);
+
+    private final SqlEngine sqlEngine;
+    private final StatementDictionary dictionary;
+
+    Replayer(SqlEngine sqlEngine, StatementDictionary dictionary) {
+        this.sqlEngine = sqlEngine;
+        this.dictionary = dictionary;
+    }
+
+    /**
+     * Replays commit on state, which it does not modify. Thread-safe.
+     *
+     * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
+     */
+    public Result replay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, ReadMode mode) {
+        Execution execution = new Execution(commit, state, mode);
+        try {
+            Outcome outcome = execution.replaySteps(changedReads);
+            return new Result(outcome, execution.transaction.getWrites(0, execution.transaction.getWriteCount()));
+        } catch (ReplayContext.Abort e) {
+            return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
+        } catch (SqlException e) {
+            return new Result(execution.createFailure(e), List.of());
+        } catch (StorageException | WouldBlockException | SnapshotExpiredException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            LOGGER.error("replay failed inside the executor, so the transaction is aborted", e);
+            return new Result(execution.createConflict("replay failed with an internal error"), List.of());
+        } finally {
+            execution.transaction.closeCursors(0);
+        }
+    }
+
+    /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
+    void verify(Message.Commit commit, StoreReader state) {
+        Execution execution = new Execution(commit, state, ReadMode.BLOCKING);
+        for (Step step : commit.steps()) {
+            Invocation invocation = step.invocation();
+            StatementDefinition definition = invocation == null ? null : findDefinition(invocation);
+            if (invocation == null || definition == null || invocation.hasUnrecordedReads()) {
+                step.writes().forEach(execution.transaction::append);
+                continue;
+            }
+            String text = definition.getFields().text();
+            int firstWriteIndex = execution.transaction.getWriteCount();
+            execution.context = new ReplayContext(execution.transaction, commit.timestamp());
+            try {
+                execution.executeStep(invocation);
+            } catch (ReplayContext.Abort | SqlException e) {
+                throw new AssertionError("a certified statement fails in replay: " + text, e);
+            }
+            List<Write> writes =
+                    execution.transaction.getWrites(firstWriteIndex, execution.transaction.getWriteCount());
+            if (!Arrays.equals(encodeWrites(writes), encodeWrites(step.writes()))) {
+                throw new AssertionError("a certified statement has a different write set in replay: " + text);
+            }
+        }
+    }
+
+    private static byte[] encodeWrites(List<Write> writes) {
+        return new Step(null, List.of(), writes).encode();
+    }
+
+    private @Nullable StatementDefinition findDefinition(Invocation invocation) {
+        StatementDefinition inline = invocation.inlineDefinition();
+        return inline != null ? inline : dictionary.findDefinition(invocation.definitionId());
+    }
+
+    /** A write buffer that enforces the replay budget. */
+    private static final class ReplayTransaction extends BufferedTransaction {
+        ReplayTransaction(StoreReader state, ReadMode mode) {
+            super(state, mode);
+        }
+
+        @Override
+        protected void checkWrite(Write write) {
+            if (write.isStructural()) {
+                throw new ReplayContext.Abort("replay cannot change the schema");
+            }
+            if (getWriteByteCount() + write.getByteCount() > MAX_BYTE_COUNT) {
+                throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+            }
+        }
+    }
+
+    /** The state of one replay. */
+    private final class Execution {
+        final Message.Commit commit;
+        final ReplayTransaction transaction;
+        ReplayContext context;
+
+        /** The keys that the steps executed again wrote, in their first execution or now. */
+        final TreeSet<byte[]> rewrittenKeys = new TreeSet<>(Arrays::compareUnsigned);
+
+        /** The key of the read that caused the current step's execution. */
+        byte @Nullable [] conflictKey;
+
+        Execution(Message.Commit commit, StoreReader state, ReadMode mode) {
+            this.commit = commit;
+            this.transaction = new ReplayTransaction(state, mode);
+            this.context = new ReplayContext(transaction, commit.timestamp());
+        }
+
+        Outcome replaySteps(@Nullable Read[] changedReads) {
+            List<Step> steps = commit.steps();
+            @Nullable BufferedResult[] results = new BufferedResult[steps.size()];
+            byte[] firstConflictKey = null;
+            for (int index = 0; index < steps.size(); index++) {
+                Step step = steps.get(index);
+                Read changedRead = changedReads[index] != null ? changedReads[index] : findRewrittenRead(step);
+                if (changedRead == null) {
+                    step.writes().forEach(transaction::append);
+                    continue;
+                }
+                conflictKey = changedRead.key();
+                firstConflictKey = firstConflictKey != null ? firstConflictKey : conflictKey;
+                Invocation invocation = step.invocation();
+                if (invocation == null) {
+                    throw new ReplayContext.Abort("the statement that read it cannot be replayed");
+                }
+                int firstWriteIndex = transaction.getWriteCount();
+                results[index] = executeStep(invocation);
+                if (index + 1 < steps.size()) {
+                    addRewrittenKeys(step.writes());
+                    addRewrittenKeys(transaction.getWrites(firstWriteIndex, transaction.getWriteCount()));
+                }
+            }
+            if (context.hasDeferredChecks()) {
+                sqlEngine.checkDeferredConstraints(transaction, context, true);
+            }
+            return new Outcome.Replayed(Objects.requireNonNull(firstConflictKey), Arrays.asList(results));
+        }
+
+        private void addRewrittenKeys(List<Write> writes) {
+            for (int i = 0; i < writes.size(); i++) {
+                rewrittenKeys.add(writes.get(i).key());
+            }
+        }
+
+        /** Returns the first read of step that the replay of earlier steps may have affected, or null. */
+        private @Nullable Read findRewrittenRead(Step step) {
+            if (rewrittenKeys.isEmpty()) {
+                return null;
+            }
+            for (Read read : step.reads()) {
+                boolean isAffected = switch (read.kind()) {
+                    case VALUE, ABSENT, OWN_WRITE -> rewrittenKeys.contains(read.key());
+                    case PRESENT, OWN_PRESENT -> rewrittenKeys.contains(read.key()) && !transaction.exists(read.key());
+                    case RANGE -> {
+                        byte[] key = rewrittenKeys.ceiling(read.key());
+                        yield key != null && Arrays.compareUnsigned(key, read.end()) < 0;
+                    }
+                    case CLAIM -> false;
+                };
+                if (isAffected) {
+                    return read;
+                }
+            }
+            return null;
+        }
+
+        BufferedResult executeStep(Invocation invocation) {
+            StatementDefinition definition = findDefinition(invocation);
+            if (definition == null) {
+                throw new ReplayContext.Abort("the statement's text is no longer in the dictionary");
+            }
+            StatementDefinition.Fields fields = definition.getFields();
+            context.beginStatement(fields, invocation.capturedValues());
+            PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
+            if (!fields.matchesTypesOf(statement)) {
+                throw new ReplayContext.Abort("the types of the statement's parameters or results have changed");
+            }
+            BufferedResult result;
+            try (StatementResult source =
+                    statement.execute(invocation.decodeParameters(statement), transaction, context)) {
+                List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
+                for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
+                    rows.add(row);
+                }
+                result = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
+            }
+            transaction.closeCursors(0);
+            byte[] expectedDigest = invocation.resultDigest();
+            if (expectedDigest != null
+                    && !Arrays.equals(expectedDigest, Invocation.computeResultDigest(statement, result))) {
+                throw new ReplayContext.Abort("a result that the client has received would now be different");
+            }
+            return result;
+        }
+
+        Outcome createConflict(String reason) {
+            return new Outcome.Conflict(Objects.requireNonNull(conflictKey), reason);
+        }
+
+        /** An error becomes the result of a single statement whose result is held, and otherwise a conflict. */
+        Outcome createFailure(SqlException error) {
+            Invocation invocation = commit.steps().getFirst().invocation();
+            if (commit.steps().size() == 1 && invocation != null && invocation.resultDigest() == null) {
+                return new Outcome.Failed(error);
+            }
+            return createConflict("a statement would now fail with SQLSTATE " + error.code());
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The final outcomes of request ids. Rows are grouped in generations that each span the retention time, and the
+ * generation before the last is deleted as one range. An id is thus remembered for one to two retention times.
+ */
+public final class RequestTable {
+    private static final int MAX_REQUEST_ID_BYTES = 256;
+    private static final byte[] COMMITTED = {1};
+    private static final byte[] ABORTED = {0};
+
+    private RequestTable() {}
+
+    /** Returns the identity of a user's request id. */
+    public static byte[] createRequestKey(String userName, String requestId) {
+        byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
+        if (id.length > MAX_REQUEST_ID_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "request id is too long: bytes=%d exceeds maxBytes=%d".formatted(id.length, MAX_REQUEST_ID_BYTES));
+        }
+        return new ByteWriter().writeString(userName).writeBytes(id).toByteArray();
+    }
+
+    /** Returns the error for a transaction with requestKey if that id has a final outcome in state, else null. */
+    public static @Nullable SqlException findRefusal(StoreReader state, byte[] requestKey, ReadMode mode) {
+        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, mode);
+    }
+
+    static @Nullable SqlException findRefusal(
+            StoreReader state, ClusterRecord record, byte[] requestKey, ReadMode mode) {
+        VersionedValue row = findRow(state, record, requestKey, mode);
+        if (row == null) {
+            return null;
+        }
+        return row.value()[0] == COMMITTED[0]
+                ? new SqlException(
+                        SqlState.DUPLICATE_REQUEST,
+                        "a transaction with this ordo.request_id has already committed, at seqno=" + row.seqno())
+                : new SqlException(
+                                SqlState.REQUEST_ABORTED,
+                                "this ordo.request_id was resolved as aborted, at seqno=" + row.seqno())
+                        .withHint("Retry with a new request id.");
+    }
+
+    static void recordCommit(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
+        writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
+    }
+
+    /** Returns whether the request has committed, and bars it otherwise. */
+    static boolean resolve(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
+        VersionedValue row = findRow(writer, record, requestKey, ReadMode.BLOCKING);
+        if (row == null) {
+            writer.put(getKey(record.requestGeneration, requestKey), ABORTED);
+        }
+        return row != null && row.value()[0] == COMMITTED[0];
+    }
+
+    /** Starts a new generation if the current one spans the retention time. */
+    static void expire(StoreWriter writer, ClusterRecord record) {
+        long nowMillis = record.getOrderedTimeMillis();
+        if (record.requestGenerationStartMillis == 0) {
+            record.requestGenerationStartMillis = nowMillis;
+        }
+        if (nowMillis - record.requestGenerationStartMillis
+                >= TimeUnit.SECONDS.toMillis(record.requestRetentionSeconds)) {
+            writer.deleteRange(getKey(0, new byte[0]), getKey(record.requestGeneration, new byte[0]));
+            record.requestGeneration++;
+            record.requestGenerationStartMillis = nowMillis;
+        }
+    }
+
+    static void prefetch(Store store, int generation, byte[] requestKey) {
+        store.prefetch(getKey(generation, requestKey));
+        if (generation > 0) {
+            store.prefetch(getKey(generation - 1, requestKey));
+        }
+    }
+
+    private static @Nullable VersionedValue findRow(
+            StoreReader state, ClusterRecord record, byte[] requestKey, ReadMode mode) {
+        int generation = record.requestGeneration;
+        VersionedValue row = state.get(getKey(generation, requestKey), mode);
+        return row != null || generation == 0 ? row : state.get(getKey(generation - 1, requestKey), mode);
+    }
+
+    private static byte[] getKey(int generation, byte[] requestKey) {
+        return SystemKeys.begin(SystemKeys.REQUEST)
+                .writeInt(generation)
+                .writeBytes(requestKey)
+                .toByteArray();
+    }
+}

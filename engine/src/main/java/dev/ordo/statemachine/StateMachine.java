@@ -1,0 +1,225 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.View;
+import dev.ordo.sql.SqlEngine;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the entries of the order to a store. One thread calls {@link #apply} and {@link #publish}. */
+public final class StateMachine {
+    /** The name of the administrator that a cluster is founded with. */
+    public static final String FIRST_USER_NAME = "ordo";
+
+    private static final long ROW_ID_BLOCK_SIZE = 1L << 36;
+
+    private final Store store;
+    private final StoreWriter writer;
+    private final CatalogStore catalogStore;
+
+    /** Null while the store is empty. Such a site applies nothing: it waits for a copy of a peer's store. */
+    private final @Nullable OrderState storedOrderState;
+
+    private final ClusterRecord record;
+    private final StatementDictionary dictionary;
+    private final Replayer replayer;
+    private final TransactionProcessor transactions;
+    private boolean hasUnpublishedEntries;
+
+    // Copies for other threads.
+    private volatile boolean isReplayEnabled;
+    private volatile int requestGeneration;
+
+    /** Resumes after the store's published seqno. With isOracleEnabled it replays certified transactions too. */
+    public StateMachine(Store store, SqlEngine sqlEngine, CatalogStore catalogStore, boolean isOracleEnabled) {
+        this.store = store;
+        this.writer = store.getWriter();
+        this.catalogStore = catalogStore;
+        this.storedOrderState = readOrderState(writer);
+        this.record = ClusterRecord.read(writer, ReadMode.BLOCKING);
+        this.dictionary = new StatementDictionary(writer);
+        this.replayer = new Replayer(sqlEngine, dictionary);
+        this.transactions = new TransactionProcessor(writer, record, replayer, isOracleEnabled);
+        this.isReplayEnabled = record.isReplayEnabled;
+        this.requestGeneration = record.requestGeneration;
+    }
+
+    /** Publishes the state of a new cluster at seqno 1 of an empty store. It depends on the arguments alone. */
+    public static void createFoundingState(Store store, Configuration configuration, String passwordVerifier) {
+        if (store.getPublishedSeqno() != 0) {
+            throw new IllegalStateException("the store is not empty: seqno=" + store.getPublishedSeqno());
+        }
+        StoreWriter writer = store.getWriter();
+        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        CatalogStore.bootstrap(transaction, FIRST_USER_NAME, passwordVerifier);
+        writer.beginEntry(1);
+        transaction.getNetWrites().forEach(write -> write.applyTo(writer));
+        writer.put(SystemKeys.CLUSTER_RECORD, new ClusterRecord().encode());
+        writer.put(
+                SystemKeys.ORDER_STATE,
+                OrderState.createFounding(configuration, 1).encode());
+        writer.publish();
+    }
+
+    /** Makes the data of store the start of a new cluster with configuration, at the next seqno. */
+    public static void refoundState(Store store, Configuration configuration) {
+        long seqno = store.getPublishedSeqno() + 1;
+        StoreWriter writer = store.getWriter();
+        writer.beginEntry(seqno);
+        for (char kind : new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.SESSION_LOCK}) {
+            writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
+        }
+        writer.put(
+                SystemKeys.ORDER_STATE,
+                OrderState.createFounding(configuration, seqno).encode());
+        writer.publish();
+    }
+
+    /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
+    public static @Nullable OrderState readOrderState(StoreReader state) {
+        VersionedValue row = state.get(SystemKeys.ORDER_STATE, ReadMode.BLOCKING);
+        return row == null ? null : OrderState.decode(row.value());
+    }
+
+    public StatementDictionary getDictionary() {
+        return dictionary;
+    }
+
+    public Replayer getReplayer() {
+        return replayer;
+    }
+
+    /** Returns the replicated replay setting as of the last publication. Thread-safe. */
+    public boolean isReplayEnabled() {
+        return isReplayEnabled;
+    }
+
+    /** Loads the rows that applying entry is likely to read from the store. Thread-safe, and may read the disk. */
+    public void prefetch(DecodedEntry entry) {
+        for (Message message : entry.getMessages()) {
+            if (message instanceof Message.Commit commit && commit.requestKey() != null) {
+                RequestTable.prefetch(store, requestGeneration, commit.requestKey());
+            }
+        }
+    }
+
+    /** Applies the next entry, and stores the outcomes in it. Readers see nothing of it before {@link #publish}. */
+    public void apply(DecodedEntry entry) {
+        Configuration previousConfiguration = getOrderState().getConfiguration();
+        getOrderState().apply(entry.getEntry());
+        writer.beginEntry(entry.getSeqno());
+        hasUnpublishedEntries = true;
+        record.digest = Hashes.chain(Hashes.chain(record.digest, entry.getSeqno()), entry.getPayloadHash());
+        switch (entry.getEntry().body()) {
+            case Payload payload -> {
+                List<Message> messages = entry.getMessages();
+                for (int index = 0; index < messages.size(); index++) {
+                    entry.setOutcome(index, applyMessage(payload.originSiteId(), messages.get(index)));
+                }
+            }
+            case Rejoin rejoin -> forgetSessions(rejoin.siteId());
+            case View view ->
+                SessionLockTable.releaseLocks(
+                        writer, siteId -> !view.memberSiteIds().contains(siteId));
+            case Configuration configuration ->
+                previousConfiguration.sites().stream()
+                        .filter(site -> configuration.findSite(site.id()).isEmpty())
+                        .forEach(site -> forgetSessions(site.id()));
+        }
+        entry.setStateDigest(record.digest);
+    }
+
+    /** Makes the applied entries visible to readers, atomically. */
+    public void publish() {
+        if (!hasUnpublishedEntries) {
+            return;
+        }
+        hasUnpublishedEntries = false;
+        writer.put(SystemKeys.ORDER_STATE, getOrderState().encode());
+        writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
+        writer.publish();
+        isReplayEnabled = record.isReplayEnabled;
+        requestGeneration = record.requestGeneration;
+    }
+
+    private OrderState getOrderState() {
+        return Objects.requireNonNull(storedOrderState, "the store holds no cluster state");
+    }
+
+    private void forgetSessions(int lostSiteId) {
+        ChunkTable.discardSite(writer, lostSiteId);
+        SessionLockTable.releaseLocks(writer, siteId -> siteId == lostSiteId);
+    }
+
+    private Outcome applyMessage(int originSiteId, Message message) {
+        if (message instanceof Message.Commit commit) {
+            return transactions.process(originSiteId, commit);
+        }
+        switch (message) {
+            case Message.Lease lease -> {
+                return applyLease(originSiteId, lease);
+            }
+            case Message.ResolveRequest resolve -> {
+                return new Outcome.Answer(RequestTable.resolve(writer, record, resolve.requestKey()));
+            }
+            case Message.ReserveSequence reserve -> {
+                return reserveSequenceValues(reserve);
+            }
+            case Message.ChangeLock change -> {
+                return new Outcome.Answer(SessionLockTable.change(writer, originSiteId, change));
+            }
+            case Message.Detach detach -> {
+                return new Outcome.Answer(AttachmentTable.detach(writer, originSiteId, detach));
+            }
+            case Message.Attach attach -> AttachmentTable.attach(writer, originSiteId, attach);
+            case Message.Chunk chunk -> ChunkTable.store(writer, originSiteId, chunk);
+            case Message.DiscardChunks discard -> ChunkTable.discardGroup(writer, originSiteId, discard.groupId());
+            case Message.Define define -> dictionary.define(define.definition(), writer);
+            case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
+            case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();
+            case Message.Commit _, Message.Barrier _, Message.Command _ -> {}
+        }
+        return Outcome.APPLIED;
+    }
+
+    private Outcome applyLease(int originSiteId, Message.Lease lease) {
+        record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
+        RequestTable.expire(writer, record);
+        if (!lease.needsRowIds()) {
+            return Outcome.APPLIED;
+        }
+        return new Outcome.Block(record.rowIdBlockCount++ * ROW_ID_BLOCK_SIZE + 1, ROW_ID_BLOCK_SIZE);
+    }
+
+    private Outcome reserveSequenceValues(Message.ReserveSequence reserve) {
+        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        if (!(catalogStore.load(transaction).findObject(reserve.sequenceOid()) instanceof Sequence sequence)
+                || sequence.generation() != reserve.generation()) {
+            return new Outcome.Failed(new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: the sequence with oid=%d was changed concurrently; retry"
+                            .formatted(reserve.sequenceOid())));
+        }
+        try {
+            SequenceStore.Reservation block = SequenceStore.reserve(transaction, sequence, reserve.valueCount());
+            transaction.getNetWrites().forEach(write -> write.applyTo(writer));
+            return new Outcome.Block(block.firstValue(), block.valueCount());
+        } catch (SqlException e) {
+            return new Outcome.Failed(e);
+        }
+    }
+}

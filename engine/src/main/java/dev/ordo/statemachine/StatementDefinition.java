@@ -1,0 +1,119 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a statement that its executions share: its text, its parameter and result types, and the session
+ * settings that affect it. Equality is that of the encoding.
+ */
+public final class StatementDefinition {
+    /** The decoded form. declaredTypes has null for a user-defined type, which is inferred again. */
+    record Fields(
+            String roleName,
+            List<String> searchPath,
+            SqlTimeZone timeZone,
+            String text,
+            List<@Nullable SqlType> declaredTypes,
+            int[] parameterOids,
+            int[] columnOids) {
+        /** Returns whether statement has the parameter and result types that the client was told. */
+        boolean matchesTypesOf(PreparedSql statement) {
+            List<SqlType> parameterTypes = statement.getParameterTypes();
+            if (parameterTypes.size() != parameterOids.length
+                    || statement.getColumns().size() != columnOids.length) {
+                return false;
+            }
+            for (int i = 0; i < parameterOids.length; i++) {
+                if (parameterTypes.get(i).oid() != parameterOids[i]) {
+                    return false;
+                }
+            }
+            for (int i = 0; i < columnOids.length; i++) {
+                if (statement.getColumns().get(i).type().oid() != columnOids[i]) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private final byte[] encoding;
+
+    /** Decoded on first use. A race decodes it twice, which is harmless because it is immutable. */
+    private @Nullable Fields fields;
+
+    StatementDefinition(byte[] encoding) {
+        this.encoding = encoding;
+    }
+
+    /** Creates the definition of statement under the given session settings. */
+    public static StatementDefinition create(
+            PreparedSql statement, String roleName, List<String> searchPath, SqlTimeZone timeZone) {
+        ByteWriter out = new ByteWriter(statement.getText().length() + 96);
+        out.writeString(roleName).writeVarInt(searchPath.size());
+        searchPath.forEach(out::writeString);
+        out.writeString(timeZone.name()).writeString(statement.getText());
+        out.writeVarInt(statement.getParameterTypes().size());
+        statement.getParameterTypes().forEach(type -> out.writeVarInt(type.oid()));
+        out.writeVarInt(statement.getColumns().size());
+        statement.getColumns().forEach(column -> out.writeVarInt(column.type().oid()));
+        return new StatementDefinition(out.toByteArray());
+    }
+
+    byte[] getEncoding() {
+        return encoding;
+    }
+
+    public int getByteCount() {
+        return encoding.length;
+    }
+
+    Fields getFields() {
+        Fields decoded = fields;
+        if (decoded == null) {
+            decoded = decodeFields();
+            fields = decoded;
+        }
+        return decoded;
+    }
+
+    private Fields decodeFields() {
+        ByteReader in = new ByteReader(encoding);
+        String roleName = in.readString();
+        String[] searchPath = new String[in.readVarInt()];
+        Arrays.setAll(searchPath, _ -> in.readString());
+        SqlTimeZone timeZone = SqlTimeZone.parse(in.readString());
+        String text = in.readString();
+        int[] parameterOids = readOids(in);
+        List<@Nullable SqlType> declaredTypes = new ArrayList<>();
+        for (int oid : parameterOids) {
+            declaredTypes.add(Types.findByOid(oid));
+        }
+        return new Fields(roleName, List.of(searchPath), timeZone, text, declaredTypes, parameterOids, readOids(in));
+    }
+
+    private static int[] readOids(ByteReader in) {
+        int[] oids = new int[in.readVarInt()];
+        Arrays.setAll(oids, _ -> in.readVarInt());
+        return oids;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StatementDefinition definition && Arrays.equals(encoding, definition.encoding);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(encoding);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads and writes of one statement, or of a whole transaction that cannot be replayed.
+ *
+ * @param invocation null if the step cannot be executed again, so that a change of its reads aborts the transaction
+ */
+public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
+    void encode(ByteWriter out) {
+        out.writeBoolean(invocation != null);
+        if (invocation != null) {
+            invocation.encode(out);
+        }
+        out.writeVarInt(reads.size());
+        for (Read read : reads) {
+            read.encode(out);
+        }
+        out.writeVarInt(writes.size());
+        for (Write write : writes) {
+            write.encode(out);
+        }
+    }
+
+    /** Returns the encoding of this step alone, as a {@link Message.Chunk} carries it. */
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter(4096);
+        encode(out);
+        return out.toByteArray();
+    }
+
+    static Step decode(ByteReader in) {
+        Invocation invocation = in.readBoolean() ? Invocation.decode(in) : null;
+        Read[] reads = new Read[in.readVarInt()];
+        for (int i = 0; i < reads.length; i++) {
+            reads[i] = Read.decode(in);
+        }
+        Write[] writes = new Write[in.readVarInt()];
+        for (int i = 0; i < writes.length; i++) {
+            writes[i] = Write.decode(in);
+        }
+        return new Step(invocation, Arrays.asList(reads), Arrays.asList(writes));
+    }
+}

@@ -1,0 +1,117 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides a delivered transaction and applies its writes: certify, else replay, else abort. */
+final class TransactionProcessor {
+    private final StoreWriter writer;
+    private final ClusterRecord record;
+    private final Certifier certifier;
+    private final Replayer replayer;
+    private final boolean isOracleEnabled;
+
+    TransactionProcessor(StoreWriter writer, ClusterRecord record, Replayer replayer, boolean isOracleEnabled) {
+        this.writer = writer;
+        this.record = record;
+        this.certifier = new Certifier(writer);
+        this.replayer = replayer;
+        this.isOracleEnabled = isOracleEnabled;
+    }
+
+    Outcome process(int originSiteId, Message.Commit commit) {
+        List<byte[]> chunks = commit.chunkCount() == 0 ? List.of() : ChunkTable.take(writer, originSiteId, commit);
+        byte[] requestKey = commit.requestKey();
+        SqlException refusal =
+                requestKey == null ? null : RequestTable.findRefusal(writer, record, requestKey, ReadMode.BLOCKING);
+        Outcome outcome;
+        if (refusal != null) {
+            outcome = new Outcome.Failed(refusal);
+        } else if (commit.chunkCount() > 0) {
+            outcome = processChunks(commit, chunks);
+        } else {
+            outcome = processSteps(commit);
+        }
+        boolean isCommitted = outcome instanceof Outcome.Applied || outcome instanceof Outcome.Replayed;
+        if (isCommitted && requestKey != null) {
+            RequestTable.recordCommit(writer, record, requestKey);
+        }
+        record.digest = Hashes.chain(record.digest, isCommitted ? 1 : 0);
+        return outcome;
+    }
+
+    private Outcome processSteps(Message.Commit commit) {
+        List<Step> steps = commit.steps();
+        @Nullable Read[] changedReads = null;
+        for (int index = 0; index < steps.size(); index++) {
+            Step step = steps.get(index);
+            Read changedRead = certifier.findChangedRead(step.reads(), commit.snapshotSeqno());
+            if (changedRead == null) {
+                continue;
+            }
+            if (!record.isReplayEnabled) {
+                return new Outcome.Conflict(changedRead.key(), "replay is turned off");
+            }
+            if (step.invocation() == null) {
+                return createUnreplayableConflict(changedRead);
+            }
+            changedReads = changedReads != null ? changedReads : new Read[steps.size()];
+            changedReads[index] = changedRead;
+        }
+        if (changedReads != null) {
+            return replay(commit, changedReads);
+        }
+        if (isOracleEnabled) {
+            replayer.verify(commit, writer);
+        }
+        for (int index = 0; index < steps.size(); index++) {
+            applyWrites(steps.get(index).writes());
+        }
+        return Outcome.APPLIED;
+    }
+
+    private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
+        Replayer.Result result = replayer.replay(commit, changedReads, writer, ReadMode.BLOCKING);
+        // The digest covers a certified write set through the payload. A replayed one is computed here.
+        for (Write write : result.writes()) {
+            byte[] value = write.value();
+            record.digest = Hashes.chain(record.digest, Hashes.hashBytes(write.key()));
+            record.digest = Hashes.chain(record.digest, value == null ? -1 : Hashes.hashBytes(value));
+        }
+        applyWrites(result.writes());
+        return result.outcome();
+    }
+
+    private Outcome processChunks(Message.Commit commit, List<byte[]> chunks) {
+        if (chunks.size() < commit.chunkCount()) {
+            return new Outcome.Failed(new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "transaction aborted: only %d of its %d chunks were delivered; retry"
+                            .formatted(chunks.size(), commit.chunkCount())));
+        }
+        // All reads precede the first write, so nothing is applied before the last read has been certified.
+        for (byte[] chunk : chunks) {
+            Step step = ChunkTable.decode(chunk);
+            Read changedRead = certifier.findChangedSortedRead(step.reads(), commit.snapshotSeqno());
+            if (changedRead != null) {
+                return createUnreplayableConflict(changedRead);
+            }
+            applyWrites(step.writes());
+        }
+        return Outcome.APPLIED;
+    }
+
+    private static Outcome createUnreplayableConflict(Read changedRead) {
+        return new Outcome.Conflict(changedRead.key(), "the statement that read it cannot be replayed");
+    }
+
+    private void applyWrites(List<Write> writes) {
+        for (int i = 0; i < writes.size(); i++) {
+            writes.get(i).applyTo(writer);
+        }
+    }
+}
