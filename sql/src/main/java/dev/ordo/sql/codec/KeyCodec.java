@@ -2,6 +2,7 @@ package dev.ordo.sql.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Modifiers;
@@ -237,7 +238,7 @@ public final class KeyCodec {
             encodeLong(out, (long) value.precision() - value.scale());
             encodeText(
                     out,
-                    com.google.common.base.CharMatcher.is('0')
+                    CharMatcher.is('0')
                             .trimTrailingFrom(value.unscaledValue().abs().toString()));
         }
         if (value.signum() < 0) {

@@ -26,7 +26,6 @@ import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,10 +56,14 @@ final class AggregateFunctions {
                 OID,
                 ANYENUM,
                 ANYARRAY)) {
+            // Of two equal values, PostgreSQL keeps the first for char(n) and the last for other types.
+            int tieOrder = type.equals(BPCHAR) ? 1 : 0;
             all.define("min", type, type)
-                    .aggregate(types -> new Reduction((a, b) -> Values.compare(types.getFirst(), a, b) < 0 ? a : b));
+                    .aggregate(types ->
+                            new Reduction((a, b) -> Values.compare(types.getFirst(), a, b) < tieOrder ? a : b));
             all.define("max", type, type)
-                    .aggregate(types -> new Reduction((a, b) -> Values.compare(types.getFirst(), a, b) > 0 ? a : b));
+                    .aggregate(types ->
+                            new Reduction((a, b) -> Values.compare(types.getFirst(), b, a) < tieOrder ? a : b));
         }
         for (SqlType type : List.of(INT2, INT4, INT8, NUMERIC)) {
             if (type.equals(INT2) || type.equals(INT4)) {
@@ -210,7 +213,7 @@ final class AggregateFunctions {
         }
     }
 
-    /** Variance and standard deviation from exact sums. */
+    /** Variance and standard deviation: from exact sums, or for floats by the Youngs-Cramer algorithm. */
     private static final class Dispersion implements Accumulator {
         private final boolean isSample;
         private final boolean isRoot;
@@ -218,7 +221,8 @@ final class AggregateFunctions {
         private BigDecimal sum = BigDecimal.ZERO;
         private BigDecimal squareSum = BigDecimal.ZERO;
         private long count;
-        private boolean hasNonFinite;
+        private double floatSum;
+        private double floatSquaredDeviations;
 
         Dispersion(boolean isSample, boolean isRoot, boolean isFloat) {
             this.isSample = isSample;
@@ -233,9 +237,12 @@ final class AggregateFunctions {
                 return;
             }
             count++;
-            hasNonFinite |= value instanceof Double real && !Double.isFinite(real);
-            if (!hasNonFinite) {
-                BigDecimal number = value instanceof Double real ? new BigDecimal(real) : toNumeric(value);
+            if (value instanceof Double real) {
+                floatSum += real;
+                double deviation = real * count - floatSum;
+                floatSquaredDeviations += deviation * deviation / Math.max(1, (double) count * (count - 1));
+            } else {
+                BigDecimal number = toNumeric(value);
                 sum = sum.add(number);
                 squareSum = squareSum.add(number.multiply(number));
             }
@@ -250,9 +257,8 @@ final class AggregateFunctions {
             BigDecimal denominator =
                     BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(isSample ? count - 1 : count));
             if (isFloat) {
-                double variance = hasNonFinite
-                        ? Double.NaN
-                        : numerator.divide(denominator, MathContext.DECIMAL128).doubleValue();
+                double variance =
+                        Numerics.checkFloat(floatSquaredDeviations, false, true) / (isSample ? count - 1 : count);
                 return isRoot ? StrictMath.sqrt(variance) : variance;
             }
             BigDecimal variance =

@@ -7,8 +7,11 @@ import static dev.ordo.sql.type.Types.NAME;
 import static dev.ordo.sql.type.Types.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Preconditions;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Byteas;
@@ -31,7 +34,7 @@ final class BinaryFunctions {
         all.define("octet_length", INT4, BYTEA).unary((byte[] bytes) -> (long) bytes.length);
         all.define("||", BYTEA, BYTEA, BYTEA).binary((byte[] left, byte[] right) -> {
             Values.checkLength((long) left.length + right.length);
-            return com.google.common.primitives.Bytes.concat(left, right);
+            return Bytes.concat(left, right);
         });
         for (String name : List.of("substr", "substring")) {
             all.define(name, BYTEA, BYTEA, INT4, INT4).optional(1).scalar(call -> {
@@ -107,10 +110,11 @@ final class BinaryFunctions {
         try {
             return switch (format.toLowerCase(Locale.ROOT)) {
                 case "hex" -> Byteas.parseHex(text);
-                case "base64" ->
-                    Base64.getDecoder()
-                            .decode(com.google.common.base.CharMatcher.anyOf(" \t\r\n")
-                                    .removeFrom(text));
+                case "base64" -> {
+                    String digits = CharMatcher.anyOf(" \t\r\n").removeFrom(text);
+                    Preconditions.checkArgument(digits.length() % 4 == 0, "missing padding");
+                    yield Base64.getDecoder().decode(digits);
+                }
                 case "escape" -> Byteas.parseEscaped(text);
                 default -> throw Definitions.createInvalidParameter("unrecognized encoding: \"" + format + "\"");
             };

@@ -21,6 +21,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -67,7 +68,7 @@ final class DateTemplates {
                 continue;
             }
             String text = formatField(call, key.toUpperCase(Locale.ROOT));
-            boolean isNumber = Character.isDigit(text.charAt(text.length() - 1)) && !key.equalsIgnoreCase("OF");
+            boolean isNumber = !key.matches("(?i)OF|TZ") && Character.isDigit(text.charAt(text.length() - 1));
             if (element.group("fill") != null) {
                 text = isNumber && !key.matches("(?i)MS|US|FF.") ? Long.toString(Long.parseLong(text)) : text.trim();
             }
@@ -124,7 +125,7 @@ final class DateTemplates {
         return switch (key) {
             case "YYYY" -> pad(interval.months() / 12, 4);
             case "MM" -> pad(interval.months() % 12, 2);
-            case "DD" -> pad(interval.days(), 2);
+            case "DD" -> pad(interval.days(), interval.days() < 0 ? 1 : 2);
             default -> throw createUnsupportedKey(key);
         };
     }
@@ -153,9 +154,9 @@ final class DateTemplates {
             case "Q" -> pad(date.get(IsoFields.QUARTER_OF_YEAR), 1);
             case "W" -> pad(Math.ceilDiv(date.getDayOfMonth(), 7), 1);
             case "WW" -> pad(Math.ceilDiv(date.getDayOfYear(), 7), 2);
-            case "J" -> pad(date.getLong(java.time.temporal.JulianFields.JULIAN_DAY), 1);
+            case "J" -> pad(date.getLong(JulianFields.JULIAN_DAY), 1);
             case "AD", "BC" -> date.getYear() > 0 ? "AD" : "BC";
-            case "TZ" -> zone.getAbbreviation(call.getLong(0));
+            case "TZ" -> call.types().getFirst().isSameAs(TIMESTAMPTZ) ? zone.getAbbreviation(call.getLong(0)) : "";
             case "OF" -> SqlTimeZone.formatOffset(offsetSeconds / 60 * 60);
             case "TZH" -> SqlTimeZone.formatOffset(offsetSeconds).substring(0, 3);
             case "TZM" -> pad(Math.abs(offsetSeconds / 60 % 60), 2);

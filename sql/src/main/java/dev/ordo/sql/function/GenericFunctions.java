@@ -10,6 +10,7 @@ import static dev.ordo.sql.type.Types.NUMERIC;
 import static dev.ordo.sql.type.Types.TIMESTAMP;
 import static dev.ordo.sql.type.Types.TIMESTAMPTZ;
 
+import com.google.common.collect.AbstractIterator;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.EnumLabel;
@@ -96,7 +97,7 @@ final class GenericFunctions {
         Comparator<Object> order = Values.getComparator(call.types().getFirst());
         Object start = call.get(0);
         Object end = call.get(1);
-        return () -> new com.google.common.collect.AbstractIterator<Object>() {
+        return () -> new AbstractIterator<Object>() {
             private @Nullable Object previous;
 
             @Override

@@ -3,6 +3,7 @@ package dev.ordo.sql.function;
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_DAY;
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_SECOND;
 
+import com.google.common.math.LongMath;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateTimes;
@@ -25,7 +26,7 @@ final class Intervals {
         return create(
                 (long) left.months() + right.months(),
                 (long) left.days() + right.days(),
-                com.google.common.math.LongMath.saturatedAdd(left.micros(), right.micros()));
+                LongMath.saturatedAdd(left.micros(), right.micros()));
     }
 
     static Interval negate(Interval value) {
@@ -81,7 +82,7 @@ final class Intervals {
         if (!DateTimes.isFinite(later) || !DateTimes.isFinite(earlier)) {
             throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite timestamps");
         }
-        return justifyHours(create(0, 0, com.google.common.math.LongMath.saturatedSubtract(later, earlier)));
+        return justifyHours(create(0, 0, LongMath.saturatedSubtract(later, earlier)));
     }
 
     /** Returns {@code later - earlier} in calendar months, days and microseconds. */

@@ -6,6 +6,7 @@ import static dev.ordo.sql.type.Types.JSON;
 import static dev.ordo.sql.type.Types.JSONB;
 import static dev.ordo.sql.type.Types.TEXT;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
@@ -79,7 +80,7 @@ final class JsonAccessors {
 
     /** Parses a path element as an array index, or returns null. */
     static @Nullable Long parseIndex(String step) {
-        Integer index = com.google.common.primitives.Ints.tryParse(step.trim());
+        Integer index = Ints.tryParse(step.trim());
         return index == null ? null : index.longValue();
     }
 
@@ -144,7 +145,8 @@ final class JsonAccessors {
             return node instanceof Map ? Json.asObject(node).get(key) : null;
         }
         if (!getTypeName(node).equals("array")) {
-            return null;
+            // PostgreSQL treats a jsonb scalar as an array of one element.
+            return node instanceof RawNode || node instanceof Map || (Long) step > 0 || (Long) step < -1 ? null : node;
         }
         List<?> elements = node instanceof RawNode raw
                 ? Json.splitMembers(raw.text).stream()

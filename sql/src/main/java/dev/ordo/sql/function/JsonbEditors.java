@@ -13,6 +13,7 @@ import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -82,7 +83,7 @@ final class JsonbEditors {
     }
 
     private static Jsonb removeKeys(Jsonb value, List<?> keys) {
-        Set<?> keySet = new java.util.HashSet<>(keys);
+        Set<?> keySet = new HashSet<>(keys);
         if (getContainer(value) instanceof List) {
             return new Jsonb(Json.asArray(value.root()).stream()
                     .filter(element -> !keySet.contains(element))
@@ -94,11 +95,12 @@ final class JsonbEditors {
     }
 
     private static Jsonb applyEdit(Call call, Edit edit) {
+        Object root = getContainer((Jsonb) call.get(0));
+        if (root.equals(List.of()) && (edit == Edit.DELETE || edit == Edit.REPLACE)) {
+            return new Jsonb(root);
+        }
         return Json.create(editPath(
-                getContainer((Jsonb) call.get(0)),
-                call.getList(1),
-                edit,
-                edit == Edit.DELETE ? Jsonb.Null.INSTANCE : ((Jsonb) call.get(2)).root()));
+                root, call.getList(1), edit, edit == Edit.DELETE ? Jsonb.Null.INSTANCE : ((Jsonb) call.get(2)).root()));
     }
 
     private static Object editPath(Object node, List<@Nullable Object> path, Edit edit, Object newValue) {

@@ -31,12 +31,16 @@ final class NumberTemplates {
             Cast toNumeric = Casts.resolve(type, NUMERIC, CastContext.EXPLICIT);
             all.define("to_char", TEXT, type, TEXT)
                     .stable()
-                    .scalar(call ->
-                            formatNumber((BigDecimal) toNumeric.apply(call.get(0), call.context()), call.getText(1)));
+                    .scalar(call -> call.get(0) instanceof Double real && Double.isFinite(real)
+                            ? formatNumber(new BigDecimal(real), call.getText(1), RoundingMode.HALF_EVEN)
+                            : formatNumber(
+                                    (BigDecimal) toNumeric.apply(call.get(0), call.context()),
+                                    call.getText(1),
+                                    RoundingMode.HALF_UP));
         }
     }
 
-    private static String formatNumber(BigDecimal value, String templateText) {
+    private static String formatNumber(BigDecimal value, String templateText, RoundingMode roundingMode) {
         Matcher template = TEMPLATE.matcher(templateText);
         if (!template.matches() || templateText.isEmpty()) {
             throw SqlException.unsupported("the number template \"" + templateText + "\"");
@@ -44,7 +48,7 @@ final class NumberTemplates {
         boolean isFillMode = template.group(1) != null;
         String integerTemplate = template.group(3).replace('G', ',').replace('g', ',');
         String fractionTemplate = Objects.requireNonNullElse(template.group(4), "");
-        BigDecimal rounded = value.setScale(fractionTemplate.length(), RoundingMode.HALF_UP);
+        BigDecimal rounded = value.setScale(fractionTemplate.length(), roundingMode);
         BigInteger integerPart = rounded.abs().toBigInteger();
         boolean hasFraction = !fractionTemplate.isEmpty();
         String digits = integerPart.signum() == 0

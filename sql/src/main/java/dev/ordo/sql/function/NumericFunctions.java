@@ -4,6 +4,7 @@ import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.NUMERIC;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.Numerics;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -115,8 +116,8 @@ final class NumericFunctions {
     }
 
     private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
-        checkDivisor(base.subtract(BigDecimal.ONE));
         int digits = (int) estimateLogDigits(value) - (int) estimateLogDigits(base);
+        checkDivisor(base.subtract(BigDecimal.ONE));
         return approximate(
                 digits,
                 Math.max(base.scale(), value.scale()),
@@ -148,7 +149,7 @@ final class NumericFunctions {
                     .setScale(MIN_SIGNIFICANT_DIGITS, RoundingMode.UNNECESSARY);
         }
         if (exponent.abs().compareTo(BigDecimal.valueOf(Integer.MAX_VALUE)) > 0) {
-            throw Numerics.createNumericOverflow();
+            throw SqlException.unsupported("a numeric exponent beyond the range of integer");
         }
         double digits = estimateLog10(base) * exponent.doubleValue();
         if (isInteger) {

@@ -37,8 +37,12 @@ record Regex(Pattern pattern, int size) {
         Matcher matcher = pattern.matcher(text);
         int matchCount = 0;
         long searchedLength = 0;
-        while ((isGlobal || matchCount == 0) && matcher.find()) {
+        for (int start = 0; (isGlobal || matchCount == 0) && start <= text.length() && matcher.find(start); ) {
             action.accept(matcher);
+            start = matcher.end();
+            if (matcher.start() == start) {
+                start += start < text.length() ? Character.charCount(text.codePointAt(start)) : 1;
+            }
             // The search for the longest match can read to the end of the text each time.
             searchedLength += text.length() - matcher.end();
             if (searchedLength > 1L << 32) {
@@ -120,6 +124,8 @@ record Regex(Pattern pattern, int size) {
                 case 'c' -> flags & ~Pattern.CASE_INSENSITIVE;
                 case 'n', 'm' -> (flags | Pattern.MULTILINE) & ~Pattern.DOTALL;
                 case 's' -> (flags | Pattern.DOTALL) & ~Pattern.MULTILINE;
+                case 'b', 'e', 'p', 'q', 't', 'w', 'x' ->
+                    throw SqlException.unsupported("the regular expression option " + options.charAt(i));
                 default ->
                     throw Definitions.createInvalidParameter(
                             "invalid regular expression option: \"" + options.charAt(i) + "\"");

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** String operators and functions. Positions and lengths count code points. */
 final class StringFunctions {
@@ -241,7 +242,7 @@ final class StringFunctions {
     private static String joinArguments(Call call, String delimiter, int firstIndex) {
         return join(
                 delimiter,
-                java.util.stream.IntStream.range(firstIndex, call.count())
+                IntStream.range(firstIndex, call.count())
                         .filter(i -> !call.isNull(i))
                         .mapToObj(call::format)
                         .toList());
@@ -282,7 +283,7 @@ final class StringFunctions {
 
     private static String quoteLiteral(String text) {
         Values.checkLength(text.length());
-        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+        return (text.contains("\\") ? "E" : "") + Identifiers.quoteLiteral(text.replace("\\", "\\\\"));
     }
 
     private static String expandFormat(Call call) {

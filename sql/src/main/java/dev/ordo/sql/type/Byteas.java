@@ -2,6 +2,7 @@ package dev.ordo.sql.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.io.ByteArrayOutputStream;
@@ -14,9 +15,7 @@ public final class Byteas {
     /** Decodes hex digits, with optional whitespace between bytes, or raises 22023. */
     public static byte[] parseHex(String digits) {
         try {
-            return HexFormat.of()
-                    .parseHex(
-                            com.google.common.base.CharMatcher.anyOf(" \t\r\n").removeFrom(digits));
+            return HexFormat.of().parseHex(CharMatcher.anyOf(" \t\r\n").removeFrom(digits));
         } catch (IllegalArgumentException e) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid hexadecimal data", e);
         }

@@ -166,8 +166,13 @@ public final class Casts {
         Cast parser = createParser(target);
         Cast cast = switch (source.kind()) {
             case TEXT, JSON -> parser;
-            case PADDED_TEXT -> (value, context) -> parser.apply(Values.stripPadding((String) value), context);
-            case BOOLEAN -> (value, _) -> value.toString();
+            case PADDED_TEXT ->
+                target.category() != 'S'
+                        ? parser
+                        : (value, context) -> parser.apply(Values.stripPadding((String) value), context);
+            case BOOLEAN ->
+                (value, context) ->
+                        target.isSameAs(Types.NAME) ? TextFormat.format(source, value, context) : value.toString();
             default -> (value, context) -> parser.apply(TextFormat.format(source, value, context), context);
         };
         if (target.category() == 'S') {

@@ -1,5 +1,6 @@
 package dev.ordo.sql.type;
 
+import com.google.common.math.LongMath;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.time.DateTimeException;
@@ -124,7 +125,7 @@ public final class DateTimes {
             long local = zone.toLocal(result);
             result = zone.toUtc(toTimestamp(getDate(local) + interval.days(), getTime(local)));
         }
-        return checkTimestamp(com.google.common.math.LongMath.saturatedAdd(result, interval.micros()));
+        return checkTimestamp(LongMath.saturatedAdd(result, interval.micros()));
     }
 
     /** Rounds microseconds, half away from zero, to {@code precision} fractional digits of a second. */
@@ -132,7 +133,7 @@ public final class DateTimes {
         if (precision < 0 || !isFinite(micros)) {
             return micros;
         }
-        long unit = com.google.common.math.LongMath.pow(10, 6 - precision);
+        long unit = LongMath.pow(10, 6 - precision);
         long remainder = micros % unit;
         return micros - remainder + (Math.abs(remainder) * 2 >= unit ? Long.signum(micros) * unit : 0);
     }

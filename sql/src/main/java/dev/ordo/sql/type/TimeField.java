@@ -4,6 +4,7 @@ import static dev.ordo.sql.type.DateTimes.MICROS_PER_HOUR;
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_MINUTE;
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_SECOND;
 
+import com.google.common.collect.ImmutableList;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -42,10 +43,10 @@ public enum TimeField {
         }
     }
 
-    private final com.google.common.collect.ImmutableList<String> aliases;
+    private final ImmutableList<String> aliases;
 
     TimeField(String... aliases) {
-        this.aliases = com.google.common.collect.ImmutableList.copyOf(aliases);
+        this.aliases = ImmutableList.copyOf(aliases);
     }
 
     /** Returns the field with this spelling, in any case, or null. */
