@@ -3,6 +3,9 @@ package dev.ordo.cli;
 import dev.ordo.cli.bench.BenchCommand;
 import dev.ordo.cli.bench.DemoCommand;
 import dev.ordo.cli.cluster.ClusterCommand;
+import dev.ordo.cli.recovery.BackupCommand;
+import dev.ordo.cli.recovery.SiteCommand;
+import dev.ordo.cli.recovery.VerifyCommand;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,6 +22,9 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
+            VerifyCommand.class,
+            BackupCommand.class,
+            SiteCommand.class,
         })
 public final class Main {
     private Main() {}

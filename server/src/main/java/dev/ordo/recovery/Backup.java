@@ -33,7 +33,11 @@ public final class Backup {
     }
 
     /** What a user is told about a backup. */
-    public record Summary(String directory, long seqno, String createdAt, long sizeBytes) {}
+    public record Summary(String directory, long seqno, String createdAt, long sizeBytes) {
+        public String format() {
+            return "the backup %s: seqno %d, taken at %s, %d bytes".formatted(directory, seqno, createdAt, sizeBytes);
+        }
+    }
 
     record Manifest(int formatVersion, long seqno, String createdAt, List<CheckpointFile> files) {}
 

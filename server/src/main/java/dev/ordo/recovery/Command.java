@@ -1,7 +1,7 @@
 package dev.ordo.recovery;
 
-import dev.ordo.statemachine.Decoder;
-import dev.ordo.statemachine.Encoder;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
 
 /** A message that recovery sends through the total order. It changes no row. The first byte is its kind. */
 sealed interface Command {
@@ -20,33 +20,33 @@ sealed interface Command {
     record ReportDamage(long seqno) implements Command {}
 
     default byte[] encode() {
-        Encoder encoder = new Encoder(96);
+        ByteWriter writer = new ByteWriter(96);
         switch (this) {
-            case Barrier _ -> encoder.writeByte(0);
-            case StartVerification _ -> encoder.writeByte(1);
-            case ReportProgress(long seqno) -> encoder.writeByte(2).writeVarint(seqno);
+            case Barrier _ -> writer.writeByte(0);
+            case StartVerification _ -> writer.writeByte(1);
+            case ReportProgress(long seqno) -> writer.writeByte(2).writeVarLong(seqno);
             case ReportChecksum(long seqno, StateChecksum checksum) ->
-                encoder.writeByte(3)
-                        .writeVarint(seqno)
-                        .writeVarint(checksum.rowCount())
-                        .writeVarint(checksum.byteCount())
+                writer.writeByte(3)
+                        .writeVarLong(seqno)
+                        .writeVarLong(checksum.rowCount())
+                        .writeVarLong(checksum.byteCount())
                         .writeString(checksum.sha256());
-            case ReportDamage(long seqno) -> encoder.writeByte(4).writeVarint(seqno);
+            case ReportDamage(long seqno) -> writer.writeByte(4).writeVarLong(seqno);
         }
-        return encoder.toByteArray();
+        return writer.toByteArray();
     }
 
     /** Decodes {@code bytes}. A kind from a later release is read as a barrier, since no command changes a row. */
     static Command decode(byte[] bytes) {
-        Decoder decoder = new Decoder(bytes);
-        return switch (decoder.readByte()) {
+        ByteReader reader = new ByteReader(bytes);
+        return switch (reader.readByte()) {
             case 1 -> new StartVerification();
-            case 2 -> new ReportProgress(decoder.readVarint());
+            case 2 -> new ReportProgress(reader.readVarLong());
             case 3 ->
                 new ReportChecksum(
-                        decoder.readVarint(),
-                        new StateChecksum(decoder.readVarint(), decoder.readVarint(), decoder.readString()));
-            case 4 -> new ReportDamage(decoder.readVarint());
+                        reader.readVarLong(),
+                        new StateChecksum(reader.readVarLong(), reader.readVarLong(), reader.readString()));
+            case 4 -> new ReportDamage(reader.readVarLong());
             default -> new Barrier();
         };
     }

@@ -11,7 +11,7 @@ import java.util.Optional;
 /**
  * Chooses the donor of a state transfer. It has no clock, thread or I/O of its own, so a simulator can drive it.
  *
- * <p>A candidate is connected and active. Among the candidates it prefers, in this order: fewer failures, a direct
+ * <p>A candidate is connected and has a state. It prefers, in this order: fewer failures, being active, a direct
  * link, not being the sequencer, and the shortest round trip. Each donor decides for itself whether it is current.
  */
 public final class DonorSelector {
@@ -29,6 +29,7 @@ public final class DonorSelector {
         return status.peers().stream()
                 .filter(peer -> peer.siteId() != status.siteId() && isCandidate(peer, nowNanos))
                 .min(Comparator.comparingInt(this::getFailureCount)
+                        .thenComparing(peer -> peer.participation() != Participation.ACTIVE)
                         .thenComparing(peer -> peer.relaySiteId() != 0)
                         .thenComparing(peer -> peer.siteId() == status.sequencerSiteId())
                         .thenComparingLong(peer -> peer.roundTripNanos() == 0 ? Long.MAX_VALUE : peer.roundTripNanos())
@@ -45,7 +46,7 @@ public final class DonorSelector {
     private boolean isCandidate(PeerStatus peer, long nowNanos) {
         Failures failures = failuresBySiteId.get(peer.siteId());
         return peer.isConnected()
-                && peer.participation() == Participation.ACTIVE
+                && (peer.participation() == Participation.ACTIVE || peer.participation() == Participation.REJOINING)
                 && !peer.isDiskStalled()
                 && (failures == null || nowNanos - failures.lastNanos() >= retryDelayNanos);
     }

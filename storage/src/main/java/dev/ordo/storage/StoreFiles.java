@@ -1,6 +1,8 @@
 package dev.ordo.storage;
 
 import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -20,6 +22,22 @@ public final class StoreFiles {
     public static long readSeqno(Path directory) {
         try (RocksDatabase database = new RocksDatabase(directory, OFFLINE_OPTIONS, RocksDatabase.Access.READ_ONLY)) {
             return database.readFlushedSeqno();
+        }
+    }
+
+    /** Returns the result of {@code query} on the state in {@code directory}. */
+    public static <T> T readStore(Path directory, Function<StoreReader, T> query) {
+        try (RocksDatabase database = new RocksDatabase(directory, OFFLINE_OPTIONS, RocksDatabase.Access.READ_ONLY)) {
+            long seqno = database.readFlushedSeqno();
+            RecentWrites noWrites = new RecentWrites(1, seqno);
+            BaseSnapshot base = new BaseSnapshot(
+                    new BaseSnapshot.Context(database, new RowCache(0, noWrites), new LongAdder(), new LongAdder()),
+                    seqno);
+            try {
+                return query.apply(new LayeredSnapshot(new Layers(new Generation[0], base, noWrites), seqno));
+            } finally {
+                base.release();
+            }
         }
     }
 

@@ -74,6 +74,13 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "2GB",
             "The applied log that is kept for other sites. A site that is further behind copies all rows.",
             text -> parseSize(text, 1L << 20));
+    public static final Setting<Long> TRANSFER_RATE = define(
+            "transfer.rate",
+            "200MB",
+            "The most that this site sends per second to a site that copies its rows.",
+            text -> parseSize(text, 1L << 20));
+    public static final Setting<String> BACKUP_DIRECTORY = define(
+            "backup.directory", "backups", "Receives backups. A relative path starts at this file.", text -> text);
 
     /** Returns all settings, in the order of the configuration file. */
     public static List<Setting<?>> getAll() {

@@ -1,0 +1,39 @@
+package dev.ordo.cli.recovery;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.ordo.recovery.Backup;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code ordo backup}. */
+@Command(
+        name = "backup",
+        description = {
+            "Writes a verified backup of all acknowledged commits, while the site keeps serving.",
+            "It appears on the site's machine, under the setting backup.directory. Copy it elsewhere from there."
+        })
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class BackupCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec specification;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Parameters(paramLabel = "NAME", description = "The name of the new backup's directory.")
+    String name;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        Backup.Summary summary =
+                new ObjectMapper().readValue(connection.callFunction("ordo_backup", name), Backup.Summary.class);
+        specification.commandLine().getOut().println("Created " + summary.format());
+        return 0;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.ordo.cli.recovery;
+
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code ordo site}. */
+@Command(name = "site", description = "Adds, replaces and removes sites of a running cluster.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class SiteCommand {
+    @Spec
+    CommandSpec specification;
+
+    static final class NewSiteOptions {
+        @Parameters(index = "0", paramLabel = "ID", description = "The site's id, from 1 to 63.")
+        int siteId;
+
+        @Parameters(
+                index = "1",
+                paramLabel = "ADDRESS",
+                description = "'name, host, client_port, peer_port, admin_port', as in ordo.conf.")
+        String address;
+
+        @Option(
+                names = "--output",
+                required = true,
+                paramLabel = "DIR",
+                description = "Receives the site's configuration and certificate; copy it to the site's machine.")
+        Path outputDirectory;
+
+        @Option(
+                names = "--member-config",
+                required = true,
+                paramLabel = "FILE",
+                description = "The ordo.conf of an existing site.")
+        Path memberConfigurationFile;
+
+        @Option(
+                names = "--authority",
+                required = true,
+                paramLabel = "DIR",
+                description = "The cluster's certificate authority, from `ordo init`.")
+        Path authorityDirectory;
+
+        @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the new ordo.conf.")
+        Map<String, String> settings = new HashMap<>();
+    }
+
+    @Command(description = "Adds a site. Once started, it copies the rows and then begins to vote.")
+    void add(@Mixin ConnectionOptions connection, @Mixin NewSiteOptions site) throws IOException, SQLException {
+        putSite("ordo_add_site", connection, site);
+    }
+
+    @Command(description = "Moves a site whose machine is gone to a new machine, under the same id.")
+    void replace(@Mixin ConnectionOptions connection, @Mixin NewSiteOptions site) throws IOException, SQLException {
+        putSite("ordo_replace_site", connection, site);
+    }
+
+    @Command(description = "Removes a site, whether it runs or not.")
+    void remove(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") int siteId)
+            throws IOException, SQLException {
+        printLine(connection.callFunction("ordo_remove_site", siteId));
+    }
+
+    @Command(
+            name = "recover-majority",
+            description = {
+                "Continues with the connected site and those that it reaches, after a majority is lost for good.",
+                "Acknowledged commits can be lost. Without --accept-data-loss it only says what would happen."
+            })
+    int recoverMajority(
+            @Mixin ConnectionOptions connection,
+            @Option(names = "--accept-data-loss", description = "Removes all unreachable sites.")
+                    boolean acceptsDataLoss)
+            throws IOException, SQLException {
+        printLine(connection.callFunction("ordo_recover_majority", acceptsDataLoss));
+        return acceptsDataLoss ? 0 : 1;
+    }
+
+    /** The cluster goes first: it checks the address, and repeating an addition has no effect. */
+    private void putSite(String function, ConnectionOptions connection, NewSiteOptions site)
+            throws IOException, SQLException {
+        SiteAddress address = SiteAddress.parse(site.siteId, site.address);
+        SiteConfiguration member = SiteConfiguration.load(site.memberConfigurationFile);
+        printLine(connection.callFunction(function, address.id(), address.format()));
+        SiteConfiguration configuration = ClusterInitializer.initializeJoiningSite(
+                new ClusterInitializer.Site(address, site.outputDirectory),
+                member,
+                site.authorityDirectory,
+                site.settings);
+        printLine("Start it with: ordo server --config " + configuration.getFile());
+    }
+
+    private void printLine(String line) {
+        specification.commandLine().getOut().println(line);
+    }
+}

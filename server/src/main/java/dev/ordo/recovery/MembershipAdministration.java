@@ -1,0 +1,203 @@
+package dev.ordo.recovery;
+
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.server.config.ConfigurationException;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** An operator's changes of the configuration. Each method returns when this site has applied the change. */
+final class MembershipAdministration {
+    private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final RecoveryHost host;
+    private final Supplier<Configuration> appliedConfiguration;
+
+    MembershipAdministration(RecoveryHost host, Supplier<Configuration> appliedConfiguration) {
+        this.host = host;
+        this.appliedConfiguration = appliedConfiguration;
+    }
+
+    /** Adds a site, which votes once it has caught up. Repeating the call has no effect. */
+    synchronized String addSite(int siteId, String addressText) throws InterruptedException {
+        Configuration current = appliedConfiguration.get();
+        String descriptor = parseAddress(current, siteId, addressText).format();
+        if (current.findSite(siteId)
+                .filter(site -> !site.descriptor().equals(descriptor))
+                .isPresent()) {
+            throw createInvalidArgument("site %d already exists; choose another id, or replace it".formatted(siteId));
+        }
+        putSite(current, siteId, descriptor);
+        return "site %d is in the configuration; it votes once it has started and caught up".formatted(siteId);
+    }
+
+    /** Gives a site that is down a new address. */
+    synchronized String replaceSite(int siteId, String addressText) throws InterruptedException {
+        Configuration current = appliedConfiguration.get();
+        checkExists(current, siteId);
+        if (isReachable(host.getBroadcastStatus(), siteId)) {
+            throw createWrongState("site %d is running; stop it for good before replacing it".formatted(siteId));
+        }
+        putSite(current, siteId, parseAddress(current, siteId, addressText).format());
+        return "site %d has its new address; it copies the rows when it starts".formatted(siteId);
+    }
+
+    synchronized String removeSite(int siteId) throws InterruptedException {
+        Configuration current = appliedConfiguration.get();
+        BroadcastStatus status = host.getBroadcastStatus();
+        checkExists(current, siteId);
+        if (siteId == status.siteId()) {
+            throw createInvalidArgument("site %d cannot remove itself; connect to another site".formatted(siteId));
+        }
+        List<Integer> voterIds = current.sites().stream()
+                .filter(site -> site.isVoter() && site.id() != siteId)
+                .map(Configuration.Site::id)
+                .toList();
+        List<Integer> reachableIds =
+                voterIds.stream().filter(id -> isReachable(status, id)).toList();
+        if (reachableIds.size() * 2 <= voterIds.size()) {
+            throw createWrongState("removing site %d would leave no working majority: voters=%s, reachable=%s"
+                    .formatted(siteId, voterIds, reachableIds));
+        }
+        applyChange(
+                current.removeSite(siteId), result -> result.findSite(siteId).isEmpty());
+        return "site %d is removed; stop its process and delete its directory".formatted(siteId);
+    }
+
+    /**
+     * Continues with this site and the sites that it reaches, after the majority is lost for good.
+     *
+     * @param acceptsDataLoss false only describes what would happen
+     */
+    synchronized String recoverMajority(boolean acceptsDataLoss) throws InterruptedException {
+        BroadcastStatus status = host.getBroadcastStatus();
+        if (status.hasMajority() && status.sequencerSiteId() != 0) {
+            throw createWrongState(
+                    "site %d has a working majority, so nothing needs recovery; remove lost sites instead"
+                            .formatted(status.siteId()));
+        }
+        if (status.participation() == Participation.STATE_TRANSFER || status.participation() == Participation.REMOVED) {
+            throw createWrongState(
+                    "site %d is removed or has no complete state; connect to another site".formatted(status.siteId()));
+        }
+        Set<Integer> survivorIds = new TreeSet<>(Set.of(status.siteId()));
+        for (PeerStatus peer : status.peers()) {
+            if (!peer.isConnected()) {
+                continue;
+            }
+            survivorIds.add(peer.siteId());
+            if (peer.lastSeqno() > status.lastSeqno() && peer.participation() != Participation.STATE_TRANSFER) {
+                throw createWrongState("site %d has a longer log (seqno %d) than site %d (seqno %d); connect to it"
+                        .formatted(peer.siteId(), peer.lastSeqno(), status.siteId(), status.lastSeqno()));
+            }
+        }
+        List<Integer> lostIds = status.configuration().sites().stream()
+                .map(Configuration.Site::id)
+                .filter(id -> !survivorIds.contains(id))
+                .toList();
+        String consequences =
+                ("Sites %s continue from seqno %d, and sites %s are removed. Commits that only the removed"
+                                + " sites hold are lost, even if they were acknowledged. The removed sites must never start again"
+                                + " with their data, or two clusters would accept updates.")
+                        .formatted(survivorIds, status.lastSeqno(), lostIds);
+        if (!acceptsDataLoss) {
+            return "Nothing was changed. A recovery has this effect: " + consequences;
+        }
+        host.forceConfiguration(survivorIds);
+        awaitVersion(status.configuration().version() + 1);
+        return "Recovered. " + consequences;
+    }
+
+    private void putSite(Configuration current, int siteId, String descriptor) throws InterruptedException {
+        Predicate<Configuration> hasSite = configuration -> configuration
+                .findSite(siteId)
+                .filter(site -> site.descriptor().equals(descriptor))
+                .isPresent();
+        if (!hasSite.test(current)) {
+            applyChange(current.putSite(siteId, descriptor), hasSite);
+        }
+    }
+
+    private void applyChange(Configuration proposal, Predicate<Configuration> isAchieved) throws InterruptedException {
+        BroadcastStatus status = host.getBroadcastStatus();
+        if (!status.hasMajority()) {
+            throw createWrongState("site %d is cut off from a majority".formatted(status.siteId()));
+        }
+        host.proposeConfiguration(proposal);
+        if (!isAchieved.test(awaitVersion(proposal.version()))) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "another change of the configuration came first; repeat the command");
+        }
+    }
+
+    private Configuration awaitVersion(long version) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + CHANGE_TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            Configuration configuration = appliedConfiguration.get();
+            if (configuration.version() >= version) {
+                return configuration;
+            }
+            TimeUnit.NANOSECONDS.sleep(POLL_INTERVAL.toNanos());
+        }
+        throw new SqlException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "configuration version=%d was not applied within %d s, but may still be; check ordo_sites"
+                        .formatted(version, CHANGE_TIMEOUT.toSeconds()));
+    }
+
+    private static SiteAddress parseAddress(Configuration current, int siteId, String addressText) {
+        try {
+            SiteAddress address = SiteAddress.parse(siteId, addressText);
+            for (Configuration.Site site : current.sites()) {
+                SiteAddress other = SiteAddress.parse(site.id(), site.descriptor());
+                List<Integer> sharedPorts = new ArrayList<>(listPorts(other));
+                sharedPorts.retainAll(listPorts(address));
+                if (site.id() != siteId
+                        && (other.name().equals(address.name())
+                                || (other.host().equals(address.host()) && !sharedPorts.isEmpty()))) {
+                    throw createInvalidArgument(
+                            "site %d already uses that name or a port: %s".formatted(site.id(), site.descriptor()));
+                }
+            }
+            return address;
+        } catch (ConfigurationException e) {
+            throw createInvalidArgument(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static List<Integer> listPorts(SiteAddress address) {
+        return List.of(address.clientPort(), address.peerPort(), address.adminPort());
+    }
+
+    private static boolean isReachable(BroadcastStatus status, int siteId) {
+        return siteId == status.siteId()
+                || status.peers().stream().anyMatch(peer -> peer.siteId() == siteId && peer.isConnected());
+    }
+
+    private static void checkExists(Configuration configuration, int siteId) {
+        if (configuration.findSite(siteId).isEmpty()) {
+            throw createInvalidArgument("site %d is not in the configuration".formatted(siteId));
+        }
+    }
+
+    private static SqlException createInvalidArgument(String message) {
+        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+
+    private static SqlException createWrongState(String message) {
+        return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    }
+}

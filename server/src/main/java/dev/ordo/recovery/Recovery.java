@@ -1,0 +1,237 @@
+package dev.ordo.recovery;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.session.Engine;
+import dev.ordo.session.SiteFunction;
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.transport.BulkTransport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The recovery services of one running site: both ends of state transfer, verification, backup and membership. */
+public final class Recovery implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final ObjectMapper JSON = new ObjectMapper();
+    /** How long a command may take through the order, and how long a site may be silent in a verification. */
+    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private interface AdminFunction {
+        String call(Object[] arguments) throws IOException, InterruptedException;
+    }
+
+    private final SiteConfiguration configuration;
+    private final RocksStore store;
+    private final BulkTransport transport;
+    private final RecoveryHost host;
+    private final StoreDirectories directories;
+    private final TransferSettings transferSettings;
+    private final Joiner joiner;
+    private final Verifier verifier;
+    private final MembershipAdministration membership;
+    private final AtomicBoolean isDiverged = new AtomicBoolean();
+    private volatile @Nullable Engine engine;
+
+    public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host) {
+        this.configuration = configuration;
+        this.store = store;
+        this.transport = transport;
+        this.host = host;
+        this.directories = new StoreDirectories(configuration.getDataDirectory());
+        this.transferSettings = TransferSettings.createDefault(configuration.get(Setting.TRANSFER_RATE));
+        this.joiner = new Joiner(
+                host,
+                transport,
+                directories,
+                transferSettings,
+                directory -> Files.getFileStore(directory).getUsableSpace());
+        this.verifier =
+                new Verifier(configuration.getSiteId(), COMMAND_TIMEOUT, this::submitCommand, this::handleDivergence);
+        this.membership = new MembershipAdministration(host, () -> {
+            try (Snapshot snapshot = store.acquireSnapshot()) {
+                return readOrderState(snapshot).getConfiguration();
+            }
+        });
+    }
+
+    /** Returns the SQL functions for administrators. Each blocks its caller until it is done, and returns text. */
+    public List<SiteFunction> getAdminFunctions() {
+        return List.of(
+                defineFunction("ordo_verify", List.of(), _ -> JSON.writeValueAsString(verifySites())),
+                defineFunction(
+                        "ordo_backup",
+                        List.of(Types.TEXT),
+                        arguments -> JSON.writeValueAsString(createBackup((String) arguments[0]))),
+                defineFunction(
+                        "ordo_add_site",
+                        List.of(Types.INT4, Types.TEXT),
+                        arguments -> membership.addSite(((Number) arguments[0]).intValue(), (String) arguments[1])),
+                defineFunction(
+                        "ordo_replace_site",
+                        List.of(Types.INT4, Types.TEXT),
+                        arguments -> membership.replaceSite(((Number) arguments[0]).intValue(), (String) arguments[1])),
+                defineFunction(
+                        "ordo_remove_site",
+                        List.of(Types.INT4),
+                        arguments -> membership.removeSite(((Number) arguments[0]).intValue())),
+                defineFunction(
+                        "ordo_recover_majority",
+                        List.of(Types.BOOL),
+                        arguments -> membership.recoverMajority((Boolean) arguments[0])));
+    }
+
+    /** Begins to serve checkpoints and to take part in verifications. Call it before the first entry is applied. */
+    public void start(Engine siteEngine) {
+        engine = siteEngine;
+        siteEngine.setCommandListener(this::handleCommand);
+        transport.setBulkHandler(new Donor(new DonorSource(), directories.getCheckpoints(), transferSettings));
+    }
+
+    /** Starts copying a checkpoint, or switches a running copy to a newer one. Returns at once. */
+    public void requireStateTransfer(String reason) {
+        joiner.requireTransfer(reason);
+    }
+
+    /** Discards this site's state, which is known to be wrong, and restarts the site so that it copies a checkpoint. */
+    public void handleDivergence(String reason) {
+        if (isDiverged.getAndSet(true)) {
+            return;
+        }
+        LOG.error("This site discards its state and copies it from another site: {}", reason);
+        try {
+            directories.markStoreForDiscard();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot mark the store as wrong", e);
+        }
+        host.requestRestart(reason);
+    }
+
+    /** Returns the progress of this site's state transfer, or null if there is none. */
+    public @Nullable TransferProgress getTransferProgress() {
+        return joiner.getProgress();
+    }
+
+    private void handleCommand(int originSiteId, byte[] encoded, Snapshot snapshot) {
+        Command command = Command.decode(encoded);
+        if (command instanceof Command.StartVerification) {
+            verifier.startRound(snapshot, readOrderState(snapshot).getConfiguration());
+        } else {
+            verifier.handleReport(originSiteId, command);
+        }
+    }
+
+    private VerificationReport verifySites() throws InterruptedException {
+        return verifier.awaitReport(orderCommand(new Command.StartVerification()));
+    }
+
+    private Backup.Summary createBackup(String name) throws IOException, InterruptedException {
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a backup's name is 1 to 100 letters, digits, '_', '.' or '-', and starts with a letter or digit;"
+                            + " the setting backup.directory says where it is written");
+        }
+        long barrierSeqno = orderCommand(new Command.Barrier());
+        long deadlineNanos = System.nanoTime() + COMMAND_TIMEOUT.toNanos();
+        while (store.getCheckpointSeqno() < barrierSeqno) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("the store did not reach seqno=%d within %d s"
+                        .formatted(barrierSeqno, COMMAND_TIMEOUT.toSeconds()));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        Path directory = configuration
+                .getFile()
+                .resolveSibling(configuration.get(Setting.BACKUP_DIRECTORY))
+                .resolve(name);
+        return Backup.create(directory, store::createCheckpoint).getSummary();
+    }
+
+    /** Returns the seqno of {@code command}, once this site has applied it. */
+    private long orderCommand(Command command) throws InterruptedException {
+        try {
+            return submitCommand(command).get(COMMAND_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw e.getCause() instanceof SqlException refusal
+                    ? refusal
+                    : new SqlException(SqlState.CANNOT_CONNECT_NOW, "this site is not current; use another site");
+        }
+    }
+
+    private CompletableFuture<Long> submitCommand(Command command) {
+        return Objects.requireNonNull(engine).submitCommand(command.encode());
+    }
+
+    private static OrderState readOrderState(StoreReader reader) {
+        return Objects.requireNonNull(Engine.readOrderState(reader), "the store has no state");
+    }
+
+    static OrderState readStoredOrderState(Path storeDirectory) {
+        return StoreFiles.readStore(storeDirectory, Recovery::readOrderState);
+    }
+
+    private static SiteFunction defineFunction(String name, List<SqlType> argumentTypes, AdminFunction function) {
+        return new SiteFunction(new SiteObjects.Function(name, argumentTypes, Types.TEXT, true), (arguments, _) -> {
+            try {
+                return function.call(arguments);
+            } catch (IOException e) {
+                throw new SqlException(SqlState.IO_ERROR, "%s failed: %s".formatted(name, e.getMessage()));
+            } catch (InterruptedException | CancellationException _) {
+                throw new SqlException(SqlState.ADMIN_SHUTDOWN, name + " was cancelled because the site is stopping");
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        joiner.close();
+        verifier.close();
+    }
+
+    private final class DonorSource implements Donor.Source {
+        @Override
+        public @Nullable String findRefusalReason(boolean isNewTransfer) {
+            BroadcastStatus status = host.getBroadcastStatus();
+            if (isDiverged.get() || status.participation() == BroadcastStatus.Participation.STATE_TRANSFER) {
+                return "its own state is being replaced";
+            }
+            // A missing lease alone is no reason: the order may be stalled until this very joiner has a state.
+            boolean isBehind =
+                    !Objects.requireNonNull(engine).isCurrent() && status.appliedSeqno() < status.clusterStableSeqno();
+            return isNewTransfer && isBehind ? "it is catching up" : null;
+        }
+
+        @Override
+        public OrderState createCheckpoint(Path directory) {
+            store.createCheckpoint(directory);
+            return readStoredOrderState(directory);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.ordo.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.recovery.VerificationReport.SiteResult;
+import dev.ordo.recovery.VerificationReport.Verdict;
+import dev.ordo.storage.MemoryStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class VerifierTest {
+    private final List<Verifier> verifiers = new CopyOnWriteArrayList<>();
+    private final Set<Integer> divergedSiteIds = ConcurrentHashMap.newKeySet();
+
+    @AfterEach
+    void closeVerifiers() {
+        verifiers.forEach(Verifier::close);
+    }
+
+    @Test
+    void equalSitesMatch() throws InterruptedException {
+        assertThat(verifySites(3, 7, 7, 7)).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.MATCH);
+        assertThat(divergedSiteIds).isEmpty();
+    }
+
+    @Test
+    void onlyTheSiteThatDiffersFromAMajorityResynchronizes() throws InterruptedException {
+        assertThat(verifySites(3, 7, 7, 8)).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.DIFFERS);
+        await().untilAsserted(() -> assertThat(divergedSiteIds).containsExactly(3));
+    }
+
+    @Test
+    void noSiteResynchronizesWithoutAMajorityOfTheConfiguration() throws InterruptedException {
+        assertThat(verifySites(5, 7, 7, 8))
+                .containsExactly(
+                        Verdict.NO_MAJORITY,
+                        Verdict.NO_MAJORITY,
+                        Verdict.NO_MAJORITY,
+                        Verdict.NO_ANSWER,
+                        Verdict.NO_ANSWER);
+        assertThat(divergedSiteIds).isEmpty();
+    }
+
+    /** Runs one site for each of {@code values}, which is the value of its only row, and returns site 1's verdicts. */
+    private List<Verdict> verifySites(int configuredSiteCount, int... values) throws InterruptedException {
+        Configuration configuration = new Configuration(
+                1,
+                IntStream.rangeClosed(1, configuredSiteCount)
+                        .mapToObj(id -> new Configuration.Site(id, true, ""))
+                        .toList());
+        List<MemoryStore> stores = new ArrayList<>();
+        for (int value : values) {
+            MemoryStore store = new MemoryStore();
+            store.getWriter().beginEntry(1);
+            store.getWriter().put(new byte[] {1}, new byte[] {(byte) value});
+            store.getWriter().publish();
+            stores.add(store);
+            int siteId = stores.size();
+            verifiers.add(new Verifier(
+                    siteId,
+                    Duration.ofSeconds(3),
+                    command -> deliverCommand(siteId, command),
+                    _ -> divergedSiteIds.add(siteId)));
+        }
+        synchronized (this) {
+            for (int index = 0; index < values.length; index++) {
+                verifiers.get(index).startRound(stores.get(index).acquireSnapshot(), configuration);
+            }
+        }
+        return verifiers.getFirst().awaitReport(1).sites().stream()
+                .map(SiteResult::verdict)
+                .toList();
+    }
+
+    private synchronized CompletableFuture<Long> deliverCommand(int originSiteId, Command command) {
+        verifiers.forEach(verifier -> verifier.handleReport(originSiteId, Command.decode(command.encode())));
+        return CompletableFuture.completedFuture(2L);
+    }
+}
