@@ -1,40 +1,138 @@
 package dev.ordo.pgwire;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.ordo.session.client.ClientSessionFactory;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** A site's client listener. It owns its event loops and worker threads. */
 public final class PgServer implements AutoCloseable {
-    private final PgServerConfig config;
+    private static final int LISTEN_BACKLOG = 4096;
+    private static final WriteBufferWaterMark WRITE_WATER_MARK = new WriteBufferWaterMark(64 << 10, 256 << 10);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
-    private PgServer(PgServerConfig config) {
-        this.config = config;
+    private final EventLoopGroup eventLoops;
+    private final ExecutorService workers;
+    private final ServerState state;
+    private final Channel listener;
+
+    private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory) throws IOException {
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                config.ioThreadCount(), new DefaultThreadFactory("client-io"), NioIoHandler.newFactory());
+        workers = createWorkers(config.workerThreadCount());
+        state = new ServerState(config, sessionFactory, workers);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_WATER_MARK)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        state.acceptedConnectionCount.increment();
+                        channel.pipeline().addLast(new StartupHandler(state, channel));
+                    }
+                })
+                .bind(config.address())
+                .awaitUninterruptibly();
+        listener = binding.channel();
+        if (!binding.isSuccess()) {
+            stopThreads();
+            throw new IOException(
+                    "cannot listen for clients on %s: %s"
+                            .formatted(config.address(), binding.cause().getMessage()),
+                    binding.cause());
+        }
+    }
+
+    /** The queue is bounded by the connection limit, because a connection has at most one task. */
+    private static ExecutorService createWorkers(int threadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("client-worker", true));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /** Binds the listener and starts to accept clients. */
     public static PgServer start(PgServerConfig config, ClientSessionFactory sessionFactory) throws IOException {
-        return new PgServer(config);
+        return new PgServer(config, sessionFactory);
     }
 
     /** Returns the bound address. */
     public InetSocketAddress getAddress() {
-        return config.address();
+        return (InetSocketAddress) listener.localAddress();
     }
 
     /** Returns the current counters. Thread-safe. */
     public PgServerStatistics getStatistics() {
-        return new PgServerStatistics(0, 0, 0, 0, 0, 0, 0);
+        return new PgServerStatistics(
+                state.getSessionCount(),
+                state.acceptedConnectionCount.sum(),
+                state.refusedConnectionCount.sum(),
+                state.authenticationFailureCount.sum(),
+                state.sessionFactory.getStatementCount(),
+                state.workerTaskCount.sum(),
+                state.errorCount.sum());
     }
 
     /**
      * Stops accepting clients, and ends each session with SQLSTATE 57P01 as soon as it is outside a transaction.
      * Returns when no session is left, or after {@code timeout}.
      */
-    public void drain(Duration timeout) {}
+    public void drain(Duration timeout) {
+        listener.close().awaitUninterruptibly();
+        state.beginDrain().forEach(SessionHandler::notifyDrain);
+        awaitNoSessions(timeout);
+    }
 
     /** Closes the listener and every connection, and stops the threads. */
     @Override
-    public void close() {}
+    public void close() {
+        if (eventLoops.isShuttingDown()) {
+            return;
+        }
+        listener.close().awaitUninterruptibly();
+        state.beginDrain().forEach(session -> session.channel.eventLoop().execute(session::close));
+        awaitNoSessions(STOP_TIMEOUT);
+        stopThreads();
+    }
+
+    private void awaitNoSessions(Duration timeout) {
+        try {
+            state.awaitNoSessions(timeout);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void stopThreads() {
+        MoreExecutors.shutdownAndAwaitTermination(workers, STOP_TIMEOUT);
+        eventLoops
+                .shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly();
+    }
 }

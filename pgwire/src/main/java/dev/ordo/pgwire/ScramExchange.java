@@ -2,6 +2,7 @@ package dev.ordo.pgwire;
 
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256_PLUS;
+import static dev.ordo.pgwire.MessageReader.createProtocolError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -115,9 +116,5 @@ final class ScramExchange {
         } catch (IllegalArgumentException e) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed Base64 in a SCRAM attribute", e);
         }
-    }
-
-    private static SqlException createProtocolError(String message) {
-        return new SqlException(SqlState.PROTOCOL_VIOLATION, message);
     }
 }

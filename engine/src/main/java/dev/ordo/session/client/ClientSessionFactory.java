@@ -1,4 +1,57 @@
 package dev.ordo.session.client;
 
-/** Authenticates the clients of one site and opens their sessions. */
-public final class ClientSessionFactory {}
+import dev.ordo.session.Engine;
+import dev.ordo.session.client.settings.StartupOptions;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the users of one site and opens their sessions. Thread-safe. */
+public final class ClientSessionFactory {
+    private final Engine engine;
+    private final LongAdder statementCount = new LongAdder();
+
+    public ClientSessionFactory(Engine engine) {
+        this.engine = engine;
+    }
+
+    /** Returns the password verifier of a user who may log in, or null. */
+    public @Nullable ScramVerifier findVerifier(String userName) {
+        Role role = engine.getCatalog().findRole(userName);
+        return role == null || !role.canLogin() || role.passwordVerifier() == null
+                ? null
+                : ScramVerifier.parse(role.passwordVerifier());
+    }
+
+    /**
+     * Opens the session of an authenticated client.
+     *
+     * @param parameters the start-up packet's parameters, {@code user} among them
+     * @throws SqlException if the database or a setting is invalid
+     */
+    public ClientSession openSession(
+            Map<String, String> parameters, InetAddress clientAddress, int processId, ResponseWriter writer) {
+        String databaseName = parameters.getOrDefault("database", Catalog.DATABASE_NAME);
+        if (!databaseName.equals(Catalog.DATABASE_NAME)) {
+            throw new SqlException(
+                            SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(databaseName))
+                    .withHint("The only database is \"%s\".".formatted(Catalog.DATABASE_NAME));
+        }
+        SessionContext context =
+                new SessionContext(engine, writer, parameters.getOrDefault("user", ""), clientAddress, processId);
+        StartupOptions.extractSettings(parameters).forEach((name, value) -> context.set(name, value, false));
+        context.settings.completeStartup();
+        return new ClientSession(context, statementCount);
+    }
+
+    /** Returns the number of statements that the sessions have executed. */
+    public long getStatementCount() {
+        return statementCount.sum();
+    }
+}

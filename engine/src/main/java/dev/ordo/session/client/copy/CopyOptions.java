@@ -82,11 +82,20 @@ public record CopyOptions(
                 delimiter,
                 quote,
                 getCharacter(options, "escape", (char) quote),
-                nullMarker.getBytes(format == Format.BINARY ? UTF_8 : charset),
+                nullMarker.getBytes(charset),
                 charset,
                 getColumnFlags(options, "force_quote", columnNames),
                 getColumnFlags(options, "force_not_null", columnNames),
                 getColumnFlags(options, "force_null", columnNames));
+    }
+
+    public boolean isBinary() {
+        return format == Format.BINARY;
+    }
+
+    /** Returns whether the data is text in an encoding other than UTF-8. */
+    boolean isTranscoded() {
+        return !isBinary() && !charset.equals(UTF_8);
     }
 
     private static void checkOptionApplies(String name, Format format, boolean isFrom) {

@@ -1,0 +1,266 @@
+package dev.ordo.session.client.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.ordo.session.client.copy.CopyOptions.Format;
+import dev.ordo.session.client.copy.CopyOptions.Header;
+import dev.ordo.sql.error.SqlException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads COPY's text and CSV formats. Lines end in LF, CRLF or CR. Unlike PostgreSQL, it skips a leading UTF-8 byte
+ * order mark, and empty lines where a row has several columns.
+ */
+final class DelimitedRowReader extends CopyRowReader {
+    private static final byte[] UTF_8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+    private static final byte[] UTF_16LE_BYTE_ORDER_MARK = {(byte) 0xff, (byte) 0xfe};
+    private static final byte[] UTF_16BE_BYTE_ORDER_MARK = {(byte) 0xfe, (byte) 0xff};
+    private static final String COMMON_DELIMITERS = ",;\t|";
+
+    private final CopyOptions options;
+    private final boolean isCsv;
+    private boolean hasCheckedByteOrderMark;
+    private boolean isHeaderPending;
+    private boolean hasReadEndMarker;
+    private boolean followsCarriageReturn;
+    private long nextLineNumber = 1;
+
+    /** The search for the end of a row resumes at {@code rowStart + scannedLength}, in this state. */
+    private int scannedLength;
+
+    private boolean isScanInQuotes;
+    private boolean isScanEscaped;
+    private int scannedLineBreakCount;
+
+    private byte[] fieldBytes = new byte[256];
+    private int fieldBytesLength;
+
+    DelimitedRowReader(CopyOptions options, List<String> columnNames) {
+        super(columnNames);
+        this.options = options;
+        this.isCsv = options.format() == Format.CSV;
+        this.isHeaderPending = options.header() != Header.ABSENT;
+    }
+
+    @Override
+    byte[] getFieldBytes() {
+        return fieldBytes;
+    }
+
+    @Override
+    boolean nextRow() {
+        lineNumber = nextLineNumber;
+        if (!hasCheckedByteOrderMark && !skipByteOrderMark()) {
+            return false;
+        }
+        while (true) {
+            lineNumber = nextLineNumber;
+            int lineEnd = findLineEnd();
+            if (lineEnd < 0) {
+                return false;
+            }
+            int lineStart = rowStart;
+            followsCarriageReturn = lineEnd < end && buffer[lineEnd] == '\r';
+            rowStart = Math.min(lineEnd + 1, end);
+            nextLineNumber += 1 + scannedLineBreakCount;
+            scannedLength = 0;
+            scannedLineBreakCount = 0;
+            if (readLine(lineStart, lineEnd)) {
+                return true;
+            }
+        }
+    }
+
+    private boolean skipByteOrderMark() {
+        if (end - rowStart < UTF_8_BYTE_ORDER_MARK.length && !isInputComplete) {
+            return false;
+        }
+        if (startsWith(UTF_16LE_BYTE_ORDER_MARK) || startsWith(UTF_16BE_BYTE_ORDER_MARK)) {
+            throw createFormatError("the COPY data is encoded in UTF-16").withHint("Save the file as UTF-8.");
+        }
+        if (options.charset().equals(UTF_8) && startsWith(UTF_8_BYTE_ORDER_MARK)) {
+            rowStart += UTF_8_BYTE_ORDER_MARK.length;
+        }
+        hasCheckedByteOrderMark = true;
+        return true;
+    }
+
+    /** Returns the index of the line break that ends the row at {@code rowStart}, or -1 if there is none yet. */
+    private int findLineEnd() {
+        if (followsCarriageReturn && rowStart < end) {
+            followsCarriageReturn = false;
+            if (buffer[rowStart] == '\n') {
+                rowStart++;
+            }
+        }
+        byte quote = options.quote();
+        byte escape = isCsv ? options.escape() : (byte) '\\';
+        for (int index = rowStart + scannedLength; index < end; index++) {
+            byte current = buffer[index];
+            if (current == '\n' || current == '\r') {
+                if (!isScanInQuotes && !isScanEscaped) {
+                    return index;
+                }
+                scannedLineBreakCount += current == '\n' ? 1 : 0;
+                isScanEscaped = false;
+            } else if (isScanEscaped) {
+                isScanEscaped = false;
+            } else if (isCsv && current == quote) {
+                isScanInQuotes = !isScanInQuotes;
+            } else if (current == escape && (!isCsv || isScanInQuotes)) {
+                isScanEscaped = true;
+            }
+        }
+        scannedLength = end - rowStart;
+        if (isInputComplete && isScanInQuotes) {
+            throw createFormatError("unterminated CSV quoted field");
+        }
+        return isInputComplete && rowStart < end ? end : -1;
+    }
+
+    /** Returns whether the line is a row of data. */
+    private boolean readLine(int start, int lineEnd) {
+        if (start == lineEnd && (hasReadEndMarker || fieldStarts.length > 1)) {
+            return false;
+        }
+        if (hasReadEndMarker) {
+            throw createFormatError("the COPY data continues after the end-of-data marker \\.");
+        }
+        if (lineEnd - start == 2 && buffer[start] == '\\' && buffer[start + 1] == '.') {
+            hasReadEndMarker = true;
+            return false;
+        }
+        if (!isHeaderPending) {
+            splitFields(start, lineEnd);
+            return true;
+        }
+        if (options.header() == Header.MATCH) {
+            splitFields(start, lineEnd);
+            checkHeader();
+        }
+        isHeaderPending = false;
+        return false;
+    }
+
+    private void checkHeader() {
+        for (int field = 0; field < fieldStarts.length; field++) {
+            String name =
+                    new String(fieldBytes, fieldStarts[field], Math.max(0, fieldLengths[field]), options.charset());
+            if (!name.equals(columnNames.get(field))) {
+                throw createFormatError("column name mismatch in header line field %d: got \"%s\", expected \"%s\""
+                        .formatted(field + 1, name, columnNames.get(field)));
+            }
+        }
+    }
+
+    private void splitFields(int start, int lineEnd) {
+        if (fieldBytes.length < lineEnd - start) {
+            fieldBytes = new byte[2 * (lineEnd - start)];
+        }
+        fieldBytesLength = 0;
+        byte[] nullMarker = options.nullMarker();
+        int index = start;
+        for (int field = 0; field < fieldStarts.length; field++) {
+            if (index > lineEnd) {
+                throw createMissingDataError(field, start, lineEnd);
+            }
+            int valueStart = fieldBytesLength;
+            int fieldEnd = isCsv ? decodeCsvField(index, lineEnd) : decodeTextField(index, lineEnd);
+            boolean isNull = Arrays.equals(buffer, index, fieldEnd, nullMarker, 0, nullMarker.length)
+                    ? !options.forceNotNull()[field]
+                    : options.forceNull()[field]
+                            && Arrays.equals(fieldBytes, valueStart, fieldBytesLength, nullMarker, 0, nullMarker.length);
+            fieldStarts[field] = valueStart;
+            fieldLengths[field] = isNull ? NULL_LENGTH : fieldBytesLength - valueStart;
+            index = fieldEnd + 1;
+        }
+        if (index <= lineEnd && start < lineEnd) {
+            throw createFormatError("extra data after last expected column")
+                    .withDetail("The line is \"%s\".".formatted(abbreviateLine(start, lineEnd)));
+        }
+    }
+
+    private SqlException createMissingDataError(int field, int start, int lineEnd) {
+        String line = abbreviateLine(start, lineEnd);
+        SqlException error = createFormatError("missing data for column \"%s\"".formatted(columnNames.get(field)))
+                .withDetail("The line is \"%s\".".formatted(line));
+        for (char candidate : COMMON_DELIMITERS.toCharArray()) {
+            if (candidate != options.delimiter() && line.indexOf(candidate) >= 0) {
+                return error.withHint("If the fields are separated by %1$s, add the option DELIMITER %1$s."
+                        .formatted(candidate == '\t' ? "E'\\t'" : "'" + candidate + "'"));
+            }
+        }
+        return error;
+    }
+
+    private String abbreviateLine(int start, int lineEnd) {
+        return CopyRowDecoder.abbreviate(buffer, start, lineEnd - start, options.charset());
+    }
+
+    /** Appends the unquoted field at {@code start} to {@code fieldBytes}, and returns the index of its end. */
+    private int decodeCsvField(int start, int lineEnd) {
+        byte quote = options.quote();
+        byte escape = options.escape();
+        boolean isInQuotes = false;
+        int index = start;
+        while (index < lineEnd && (isInQuotes || buffer[index] != options.delimiter())) {
+            byte current = buffer[index++];
+            if (isInQuotes
+                    && current == escape
+                    && index < lineEnd
+                    && (buffer[index] == quote || buffer[index] == escape)) {
+                fieldBytes[fieldBytesLength++] = buffer[index++];
+            } else if (current == quote) {
+                isInQuotes = !isInQuotes;
+            } else {
+                fieldBytes[fieldBytesLength++] = current;
+            }
+        }
+        return index;
+    }
+
+    /** Appends the unescaped field at {@code start} to {@code fieldBytes}, and returns the index of its end. */
+    private int decodeTextField(int start, int lineEnd) {
+        int index = start;
+        while (index < lineEnd && buffer[index] != options.delimiter()) {
+            byte current = buffer[index++];
+            if (current != '\\') {
+                fieldBytes[fieldBytesLength++] = current;
+            } else if (index < lineEnd) {
+                index = decodeEscapeSequence(index, lineEnd);
+            }
+        }
+        return index;
+    }
+
+    private int decodeEscapeSequence(int start, int lineEnd) {
+        byte first = buffer[start];
+        if (Character.digit(first, 8) >= 0) {
+            return decodeDigits(start, Math.min(start + 3, lineEnd), 8);
+        }
+        if (first == 'x' && start + 1 < lineEnd && Character.digit(buffer[start + 1], 16) >= 0) {
+            return decodeDigits(start + 1, Math.min(start + 3, lineEnd), 16);
+        }
+        fieldBytes[fieldBytesLength++] = switch (first) {
+            case 'b' -> '\b';
+            case 'f' -> '\f';
+            case 'n' -> '\n';
+            case 'r' -> '\r';
+            case 't' -> '\t';
+            case 'v' -> 0x0b;
+            default -> first;
+        };
+        return start + 1;
+    }
+
+    private int decodeDigits(int start, int limit, int radix) {
+        int value = 0;
+        int index = start;
+        while (index < limit && Character.digit(buffer[index], radix) >= 0) {
+            value = value * radix + Character.digit(buffer[index++], radix);
+        }
+        fieldBytes[fieldBytesLength++] = (byte) value;
+        return index;
+    }
+}

@@ -1,0 +1,129 @@
+package dev.ordo.pgwire;
+
+import static dev.ordo.pgwire.MessageReader.createProtocolError;
+
+import dev.ordo.session.client.ClientSession;
+import dev.ordo.session.client.Formats;
+import dev.ordo.sql.error.SqlException;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the messages of an authenticated client and calls its session. */
+final class MessageDispatcher {
+    private static final String MESSAGE_TYPES = "BDESPQCHFdcf";
+
+    private MessageDispatcher() {}
+
+    /**
+     * Handles the current message of {@code reader}, which is not Terminate.
+     *
+     * @throws SqlException if the connection cannot continue
+     */
+    static void dispatch(MessageReader reader, ClientSession session) {
+        char type = reader.getMessageType();
+        if (MESSAGE_TYPES.indexOf(type) < 0) {
+            throw createProtocolError("invalid frontend message type " + (int) type);
+        }
+        if (session.isSkippingUntilSync() && type != 'S') {
+            return;
+        }
+        try {
+            if (session.isCopyingIn()) {
+                dispatchDuringCopy(type, reader, session);
+            } else {
+                dispatchRequest(type, reader, session);
+            }
+        } catch (SqlException e) {
+            session.rejectMessage(e, type == 'Q' || type == 'F');
+        }
+    }
+
+    private static void dispatchRequest(char type, MessageReader reader, ClientSession session) {
+        switch (type) {
+            case 'B' -> dispatchBind(reader, session);
+            case 'E' -> {
+                String portalName = reader.readString();
+                int maxRowCount = reader.readInt();
+                reader.checkMessageEnd();
+                session.execute(portalName, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.isFollowedBy('S'));
+            }
+            case 'S' -> session.sync();
+            case 'P' -> dispatchParse(reader, session);
+            case 'D' -> {
+                if (readIsPortal(reader)) {
+                    session.describePortal(readLastString(reader));
+                } else {
+                    session.describeStatement(readLastString(reader));
+                }
+            }
+            case 'C' -> {
+                if (readIsPortal(reader)) {
+                    session.closePortal(readLastString(reader));
+                } else {
+                    session.closeStatement(readLastString(reader));
+                }
+            }
+            case 'Q' -> session.query(readLastString(reader));
+            case 'H' -> session.flush();
+            case 'F' -> throw SqlException.unsupported("the fast-path function call");
+            default -> {
+                // CopyData, CopyDone and CopyFail keep arriving after a COPY has failed.
+            }
+        }
+    }
+
+    private static void dispatchDuringCopy(char type, MessageReader reader, ClientSession session) {
+        switch (type) {
+            case 'd' -> {
+                int length = reader.getRemainingLength();
+                session.copyData(reader.getArray(), reader.skip(length), length);
+            }
+            case 'c' -> session.copyDone();
+            case 'f' -> session.copyFail(readLastString(reader));
+            case 'H', 'S' -> {
+                // The protocol ignores these, because a client sends them before it learns that the statement is COPY.
+            }
+            default -> throw createProtocolError("unexpected message type %c during COPY from stdin".formatted(type));
+        }
+    }
+
+    private static void dispatchParse(MessageReader reader, ClientSession session) {
+        String statementName = reader.readString();
+        String text = reader.readString();
+        int[] parameterOids = new int[reader.readUnsignedShort()];
+        for (int index = 0; index < parameterOids.length; index++) {
+            parameterOids[index] = reader.readInt();
+        }
+        reader.checkMessageEnd();
+        session.parse(statementName, text, parameterOids);
+    }
+
+    private static void dispatchBind(MessageReader reader, ClientSession session) {
+        String portalName = reader.readString();
+        String statementName = reader.readString();
+        Formats parameterFormats = reader.readFormats();
+        byte[] @Nullable [] parameters = new byte[reader.readUnsignedShort()][];
+        for (int index = 0; index < parameters.length; index++) {
+            int length = reader.readInt();
+            if (length != -1) {
+                parameters[index] = reader.readBytes(length);
+            }
+        }
+        Formats resultFormats = reader.readFormats();
+        reader.checkMessageEnd();
+        session.bind(portalName, statementName, parameterFormats, parameters, resultFormats);
+    }
+
+    private static boolean readIsPortal(MessageReader reader) {
+        int kind = reader.readByte();
+        if (kind != 'P' && kind != 'S') {
+            throw createProtocolError("invalid Describe or Close subtype " + kind);
+        }
+        return kind == 'P';
+    }
+
+    private static String readLastString(MessageReader reader) {
+        String value = reader.readString();
+        reader.checkMessageEnd();
+        return value;
+    }
+}

@@ -1,0 +1,180 @@
+package dev.ordo.pgwire;
+
+import com.google.common.primitives.Ints;
+import dev.ordo.session.client.Formats;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.Utf8;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** A connection's input buffer. It frames frontend messages and decodes the fields of the current one. */
+final class MessageReader {
+    private static final int INITIAL_CAPACITY = 256;
+    private static final int MAX_IDLE_CAPACITY = 16 << 10;
+
+    private byte[] buffer = new byte[INITIAL_CAPACITY];
+    private int end;
+
+    /** The current message's unread fields are {@code [position, messageEnd)}. */
+    private int position;
+
+    private int messageEnd;
+    private char messageType;
+
+    /** Appends received bytes, which invalidates the current message. */
+    void append(ByteBuf data) {
+        int length = data.readableBytes();
+        int retainedLength = getBufferedLength();
+        if (retainedLength == 0 || end + length > buffer.length) {
+            int requiredLength = retainedLength + length;
+            byte[] target = buffer;
+            if (requiredLength > buffer.length) {
+                target = new byte[2 * requiredLength];
+            } else if (buffer.length > MAX_IDLE_CAPACITY && requiredLength < buffer.length / 16) {
+                target = new byte[Math.max(INITIAL_CAPACITY, 2 * requiredLength)];
+            }
+            System.arraycopy(buffer, messageEnd, target, 0, retainedLength);
+            buffer = target;
+            position = 0;
+            messageEnd = 0;
+            end = retainedLength;
+        }
+        data.readBytes(buffer, end, length);
+        end += length;
+    }
+
+    /** Returns the number of bytes that follow the current message. */
+    int getBufferedLength() {
+        return end - messageEnd;
+    }
+
+    /** Advances to the next message. Returns false if it is incomplete. */
+    boolean nextMessage(int maxMessageBytes) {
+        int typeIndex = messageEnd;
+        if (!frameMessage(typeIndex + 1, maxMessageBytes)) {
+            return false;
+        }
+        messageType = (char) (buffer[typeIndex] & 0xff);
+        return true;
+    }
+
+    /** Advances to the next message of the start-up phase, which has no type. Returns false if it is incomplete. */
+    boolean nextStartupPacket(int maxMessageBytes) {
+        return frameMessage(messageEnd, maxMessageBytes);
+    }
+
+    private boolean frameMessage(int lengthIndex, int maxMessageBytes) {
+        if (end - lengthIndex < Integer.BYTES) {
+            return false;
+        }
+        int length = getInt(lengthIndex);
+        if (length < Integer.BYTES) {
+            throw createProtocolError("invalid message length " + length);
+        }
+        if (length > maxMessageBytes) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "messageBytes=%d exceeds maxMessageBytes=%d".formatted(length, maxMessageBytes));
+        }
+        if (end - lengthIndex < length) {
+            return false;
+        }
+        position = lengthIndex + Integer.BYTES;
+        messageEnd = lengthIndex + length;
+        return true;
+    }
+
+    /** Returns whether the next message has begun to arrive, and is of {@code type}. */
+    boolean isFollowedBy(char type) {
+        return messageEnd < end && buffer[messageEnd] == type;
+    }
+
+    char getMessageType() {
+        return messageType;
+    }
+
+    /** Returns the array that the result of {@link #skip} indexes. */
+    byte[] getArray() {
+        return buffer;
+    }
+
+    int getRemainingLength() {
+        return messageEnd - position;
+    }
+
+    /** Advances by {@code length} bytes and returns the index of the first. */
+    int skip(int length) {
+        if (length < 0 || length > getRemainingLength()) {
+            throw createProtocolError("insufficient data left in message");
+        }
+        position += length;
+        return position - length;
+    }
+
+    int readByte() {
+        return buffer[skip(1)] & 0xff;
+    }
+
+    int readUnsignedShort() {
+        return (readByte() << 8) | readByte();
+    }
+
+    int readInt() {
+        return getInt(skip(Integer.BYTES));
+    }
+
+    /** Reads a zero-terminated string. */
+    String readString() {
+        int length = 0;
+        while (position + length < messageEnd && buffer[position + length] != 0) {
+            length++;
+        }
+        int start = skip(length + 1);
+        return length == 0 ? "" : Utf8.decode(buffer, start, length);
+    }
+
+    String readText(int length) {
+        return Utf8.decode(buffer, skip(length), length);
+    }
+
+    byte[] readBytes(int length) {
+        int start = skip(length);
+        return Arrays.copyOfRange(buffer, start, start + length);
+    }
+
+    /** Reads a count and that many format codes. */
+    Formats readFormats() {
+        int count = readUnsignedShort();
+        if (count <= 1) {
+            return count == 1 && readFormatCode() ? Formats.BINARY : Formats.TEXT;
+        }
+        boolean[] binaryFlags = new boolean[count];
+        for (int index = 0; index < count; index++) {
+            binaryFlags[index] = readFormatCode();
+        }
+        return new Formats(binaryFlags);
+    }
+
+    private boolean readFormatCode() {
+        int code = readUnsignedShort();
+        if (code > 1) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+        }
+        return code == 1;
+    }
+
+    void checkMessageEnd() {
+        if (position != messageEnd) {
+            throw createProtocolError("invalid message format: %d trailing bytes".formatted(getRemainingLength()));
+        }
+    }
+
+    private int getInt(int index) {
+        return Ints.fromBytes(buffer[index], buffer[index + 1], buffer[index + 2], buffer[index + 3]);
+    }
+
+    static SqlException createProtocolError(String message) {
+        return new SqlException(SqlState.PROTOCOL_VIOLATION, message);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.ordo.pgwire;
+
+import dev.ordo.session.client.ClientSessionFactory;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** What the connections of one {@link PgServer} share. Thread-safe. */
+final class ServerState {
+    final PgServerConfig config;
+    final ClientSessionFactory sessionFactory;
+    final Executor workers;
+    final LongAdder acceptedConnectionCount = new LongAdder();
+    final LongAdder refusedConnectionCount = new LongAdder();
+    final LongAdder authenticationFailureCount = new LongAdder();
+    final LongAdder workerTaskCount = new LongAdder();
+    final LongAdder errorCount = new LongAdder();
+
+    private final Map<Integer, SessionHandler> sessionsByProcessId = new HashMap<>();
+    private int lastProcessId;
+    private volatile boolean isDraining;
+
+    ServerState(PgServerConfig config, ClientSessionFactory sessionFactory, Executor workers) {
+        this.config = config;
+        this.sessionFactory = sessionFactory;
+        this.workers = workers;
+    }
+
+    /** Returns the session's process id, or throws if the server accepts no further session. */
+    synchronized int registerSession(SessionHandler session) {
+        if (isDraining) {
+            refusedConnectionCount.increment();
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the site is shutting down; use another site");
+        }
+        if (sessionsByProcessId.size() >= config.maxConnections()) {
+            refusedConnectionCount.increment();
+            throw new SqlException(
+                    SqlState.TOO_MANY_CONNECTIONS,
+                    "too many clients: the site has maxConnections=%d sessions".formatted(config.maxConnections()));
+        }
+        do {
+            lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
+        } while (sessionsByProcessId.putIfAbsent(lastProcessId, session) != null);
+        return lastProcessId;
+    }
+
+    synchronized void unregisterSession(int processId) {
+        sessionsByProcessId.remove(processId);
+        notifyAll();
+    }
+
+    synchronized @Nullable SessionHandler findSession(int processId) {
+        return sessionsByProcessId.get(processId);
+    }
+
+    synchronized int getSessionCount() {
+        return sessionsByProcessId.size();
+    }
+
+    boolean isDraining() {
+        return isDraining;
+    }
+
+    /** Refuses new sessions from now on, and returns the open ones. */
+    synchronized List<SessionHandler> beginDrain() {
+        isDraining = true;
+        return List.copyOf(sessionsByProcessId.values());
+    }
+
+    /** Waits until no session is open, for at most {@code timeout}. */
+    synchronized void awaitNoSessions(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!sessionsByProcessId.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+    }
+}

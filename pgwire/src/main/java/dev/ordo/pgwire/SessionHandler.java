@@ -1,0 +1,237 @@
+package dev.ordo.pgwire;
+
+import dev.ordo.session.client.ClientSession;
+import dev.ordo.session.client.Suspension;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import io.netty.channel.ChannelHandlerContext;
+import java.net.InetAddress;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the session of an authenticated connection. Messages are handled on the event loop, one at a time. While an
+ * operation is suspended, later messages stay in the input buffer, and a full input buffer stops the reading.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks only schedule tasks on the event loop.
+final class SessionHandler extends ConnectionHandler {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int MAX_WAITING_INPUT_BYTES = 256 << 10;
+
+    /** The messages that one connection may handle before the others on its event loop get a turn. */
+    private static final int MAX_CONSECUTIVE_MESSAGES = 512;
+
+    private enum State {
+        /** Handling messages, or waiting for one. */
+        READY,
+        /** The event loop will call {@link #continueSession}. */
+        AWAITING_CALLBACK,
+        /** A worker thread owns the session and the writer. */
+        ON_WORKER,
+        /** The client has not read enough of the output. */
+        AWAITING_WRITABILITY
+    }
+
+    private final ClientSession session;
+    private final int processId;
+    private final int secretKey = RANDOM.nextInt();
+    private State state = State.READY;
+    private boolean isReadingPaused;
+
+    private long idleDeadlineNanos;
+    private long idleTimerDeadlineNanos;
+    private @Nullable Future<?> idleTimer;
+
+    SessionHandler(ConnectionHandler startup, Map<String, String> parameters, InetAddress clientAddress) {
+        super(startup.server, startup.channel, startup.reader, startup.writer);
+        this.processId = server.registerSession(this);
+        try {
+            this.session = server.sessionFactory.openSession(parameters, clientAddress, processId, writer);
+        } catch (RuntimeException e) {
+            server.unregisterSession(processId);
+            throw e;
+        }
+    }
+
+    /** Completes the start-up phase. */
+    void start() {
+        writer.writeBackendKeyData(processId, secretKey);
+        session.sync();
+        processInput();
+    }
+
+    /** Cancels the running statement if {@code clientSecretKey} is right. Thread-safe. */
+    void cancel(int clientSecretKey) {
+        if (clientSecretKey == secretKey) {
+            session.cancel();
+        }
+    }
+
+    /** Makes an idle session notice that the server is draining. Thread-safe. */
+    void notifyDrain() {
+        channel.eventLoop().execute(this::processInput);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (state == State.AWAITING_WRITABILITY && channel.isWritable()) {
+            scheduleContinuation();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        isClosing = true;
+        if (idleTimer != null) {
+            idleTimer.cancel(false);
+        }
+        if (state == State.ON_WORKER) {
+            session.cancel();
+        } else if (state != State.AWAITING_CALLBACK) {
+            closeSession();
+        }
+    }
+
+    @Override
+    void processInput() {
+        if (state == State.READY && !isClosing) {
+            try {
+                handleMessages();
+            } catch (SqlException e) {
+                closeWithError(e);
+            }
+        }
+        boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() > MAX_WAITING_INPUT_BYTES;
+        if (shouldPauseReading != isReadingPaused) {
+            isReadingPaused = shouldPauseReading;
+            channel.config().setAutoRead(!shouldPauseReading);
+        }
+    }
+
+    private void handleMessages() {
+        for (int messageCount = 0; messageCount < MAX_CONSECUTIVE_MESSAGES; messageCount++) {
+            Suspension suspension = session.getSuspension();
+            if (suspension != null && !session.isCopyingIn()) {
+                suspend(suspension);
+                return;
+            }
+            if (!reader.nextMessage(server.config.maxMessageBytes())) {
+                awaitInput();
+                return;
+            }
+            if (reader.getMessageType() == 'X') {
+                closeAfterOutput();
+                return;
+            }
+            MessageDispatcher.dispatch(reader, session);
+        }
+        suspend(session.getSuspension() instanceof Suspension pending ? pending : Suspension.OUTPUT);
+    }
+
+    private void awaitInput() {
+        sendOutput();
+        if (server.isDraining() && session.isIdle()) {
+            throw new SqlException(
+                    SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
+        }
+        if (!channel.isWritable()) {
+            state = State.AWAITING_WRITABILITY;
+        }
+        startIdleTimeout();
+    }
+
+    private void suspend(Suspension suspension) {
+        sendOutput();
+        switch (suspension) {
+            case Suspension.Completion(var future) -> {
+                state = State.AWAITING_CALLBACK;
+                future.whenComplete((_, _) -> channel.eventLoop().execute(this::continueSession));
+            }
+            case Suspension.Worker _ -> {
+                state = State.ON_WORKER;
+                server.workerTaskCount.increment();
+                server.workers.execute(this::resumeOnWorker);
+            }
+            case Suspension.Output _, Suspension.Input _ -> {
+                if (channel.isWritable()) {
+                    scheduleContinuation();
+                } else {
+                    state = State.AWAITING_WRITABILITY;
+                    startIdleTimeout();
+                }
+            }
+        }
+    }
+
+    private void scheduleContinuation() {
+        state = State.AWAITING_CALLBACK;
+        channel.eventLoop().execute(this::continueSession);
+    }
+
+    private void resumeOnWorker() {
+        try {
+            session.resume(true);
+        } catch (RuntimeException | Error e) {
+            channel.eventLoop().execute(() -> closeAfterFailure(e));
+        }
+        channel.eventLoop().execute(this::continueSession);
+    }
+
+    private void continueSession() {
+        boolean hasResumedOnWorker = state == State.ON_WORKER;
+        state = State.READY;
+        if (isClosing) {
+            closeSession();
+            return;
+        }
+        try {
+            if (!hasResumedOnWorker && !session.isCopyingIn()) {
+                session.resume(false);
+            }
+            processInput();
+        } catch (RuntimeException | Error e) {
+            closeAfterFailure(e);
+        }
+    }
+
+    /** The timer is rescheduled only if it would fire too late, so that a busy session rarely touches it. */
+    private void startIdleTimeout() {
+        long timeoutNanos = session.getIdleTimeoutNanos();
+        if (timeoutNanos > 0) {
+            idleDeadlineNanos = System.nanoTime() + timeoutNanos;
+            if (idleTimer == null || idleDeadlineNanos - idleTimerDeadlineNanos < 0) {
+                scheduleIdleTimer();
+            }
+        }
+    }
+
+    private void scheduleIdleTimer() {
+        if (idleTimer != null) {
+            idleTimer.cancel(false);
+        }
+        idleTimerDeadlineNanos = idleDeadlineNanos;
+        idleTimer = channel.eventLoop()
+                .schedule(this::checkIdleTimeout, idleDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private void checkIdleTimeout() {
+        idleTimer = null;
+        boolean isWaitingForClient = state == State.READY || state == State.AWAITING_WRITABILITY;
+        if (isClosing || !isWaitingForClient || session.getIdleTimeoutNanos() == 0) {
+            return;
+        }
+        if (System.nanoTime() - idleDeadlineNanos < 0) {
+            scheduleIdleTimer();
+        } else {
+            closeWithError(session.createIdleTimeoutError());
+        }
+    }
+
+    private void closeSession() {
+        server.unregisterSession(processId);
+        session.close();
+    }
+}

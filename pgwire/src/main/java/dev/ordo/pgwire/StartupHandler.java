@@ -1,0 +1,192 @@
+package dev.ordo.pgwire;
+
+import static dev.ordo.pgwire.MessageReader.createProtocolError;
+
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.NoSuchAlgorithmException;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection's first phase: TLS negotiation, cancel requests, the start-up packet and authentication. */
+final class StartupHandler extends ConnectionHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StartupHandler.class);
+    private static final int PROTOCOL_3_0 = 3 << 16;
+    private static final int CANCEL_REQUEST = 80877102;
+    private static final int SSL_REQUEST = 80877103;
+    private static final int GSS_ENCRYPTION_REQUEST = 80877104;
+    private static final int MAX_MESSAGE_BYTES = 10_000;
+    private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
+
+    private final Map<String, String> parameters = new LinkedHashMap<>();
+    private final Future<?> timeout;
+    private String userName = "";
+    private @Nullable ScramExchange exchange;
+    private boolean hasClientFirstMessage;
+    private boolean isAuthenticated;
+    private int encryptionRequestCount;
+
+    StartupHandler(ServerState server, Channel channel) {
+        super(server, channel, new MessageReader(), new MessageWriter(server.errorCount));
+        this.timeout = channel.eventLoop()
+                .schedule(this::close, server.config.authenticationTimeout().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        timeout.cancel(false);
+    }
+
+    @Override
+    void processInput() {
+        try {
+            while (!isClosing && !isAuthenticated && handleNextMessage()) {
+                writer.release();
+                sendOutput();
+            }
+        } catch (SqlException e) {
+            closeWithError(e);
+        }
+    }
+
+    /** Returns whether a message was handled and its response is still to be sent. */
+    private boolean handleNextMessage() {
+        if (exchange == null) {
+            if (!reader.nextStartupPacket(MAX_MESSAGE_BYTES)) {
+                return false;
+            }
+            handleStartupPacket(reader.readInt());
+            return true;
+        }
+        if (!reader.nextMessage(MAX_MESSAGE_BYTES)) {
+            return false;
+        }
+        handleSaslMessage(exchange);
+        return !isAuthenticated;
+    }
+
+    private void handleStartupPacket(int code) {
+        switch (code) {
+            case SSL_REQUEST -> negotiateEncryption(server.config.tlsContext());
+            case GSS_ENCRYPTION_REQUEST -> negotiateEncryption(null);
+            case CANCEL_REQUEST -> {
+                SessionHandler session = server.findSession(reader.readInt());
+                if (session != null) {
+                    session.cancel(reader.readInt());
+                }
+                close();
+            }
+            default -> beginAuthentication(code);
+        }
+    }
+
+    private void negotiateEncryption(@Nullable SslContext tlsContext) {
+        // Plaintext that followed the request would otherwise be taken for data from inside the TLS session.
+        if (++encryptionRequestCount > 2 || findTlsHandler() != null || reader.getBufferedLength() > 0) {
+            throw createProtocolError("repeated encryption request, or unencrypted data after it");
+        }
+        writer.writeEncryptionResponse(tlsContext != null);
+        if (tlsContext != null) {
+            writer.release();
+            sendOutput();
+            channel.pipeline().addFirst(tlsContext.newHandler(channel.alloc(), server.workers));
+        }
+    }
+
+    private void beginAuthentication(int version) {
+        if (version >>> 16 != PROTOCOL_3_0 >>> 16) {
+            throw SqlException.unsupported("frontend protocol %d.%d".formatted(version >>> 16, version & 0xffff));
+        }
+        if (findTlsHandler() == null && !getClientAddress().isLoopbackAddress()) {
+            server.refusedConnectionCount.increment();
+            throw new SqlException(
+                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                            "a connection from a non-loopback address requires TLS")
+                    .withHint("Connect with sslmode=verify-full.");
+        }
+        List<String> protocolOptions = new ArrayList<>();
+        for (String name = reader.readString(); !name.isEmpty(); name = reader.readString()) {
+            String value = reader.readString();
+            if (name.startsWith(PROTOCOL_OPTION_PREFIX)) {
+                protocolOptions.add(name);
+            } else {
+                parameters.put(name, value);
+            }
+        }
+        reader.checkMessageEnd();
+        userName = parameters.getOrDefault("user", "");
+        if (userName.isEmpty()) {
+            throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the startup packet has no user name");
+        }
+        if (version != PROTOCOL_3_0 || !protocolOptions.isEmpty()) {
+            writer.writeNegotiateProtocolVersion(PROTOCOL_3_0, protocolOptions);
+        }
+        exchange = new ScramExchange(userName, server.sessionFactory.findVerifier(userName), getChannelBindingData());
+        writer.writeSaslMechanisms(exchange.getMechanisms());
+    }
+
+    private void handleSaslMessage(ScramExchange scram) {
+        if (reader.getMessageType() == 'X') {
+            close();
+            return;
+        }
+        if (reader.getMessageType() != 'p') {
+            throw createProtocolError("expected a SASL response, got message type " + (int) reader.getMessageType());
+        }
+        if (!hasClientFirstMessage) {
+            hasClientFirstMessage = true;
+            writer.writeSaslContinue(scram.handleClientFirst(reader.readString(), reader.readText(reader.readInt())));
+            return;
+        }
+        String serverFinalMessage = scram.handleClientFinal(reader.readText(reader.getRemainingLength()));
+        if (serverFinalMessage == null) {
+            server.authenticationFailureCount.increment();
+            LOGGER.info("password authentication failed for a client at {}", channel.remoteAddress());
+            throw new SqlException(
+                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
+        }
+        writer.writeAuthenticationSuccess(serverFinalMessage);
+        isAuthenticated = true;
+        SessionHandler session = new SessionHandler(this, parameters, getClientAddress());
+        channel.pipeline().replace(this, null, session);
+        session.start();
+    }
+
+    private byte @Nullable [] getChannelBindingData() {
+        SslHandler tls = findTlsHandler();
+        if (tls == null) {
+            return null;
+        }
+        try {
+            return TlsServerEndpoint.getChannelBindingHash(
+                    (X509Certificate) tls.engine().getSession().getLocalCertificates()[0]);
+        } catch (NoSuchAlgorithmException | CertificateEncodingException e) {
+            // RFC 5929 defines no binding for a certificate whose signature has no single hash function, as in Ed25519.
+            return null;
+        }
+    }
+
+    private @Nullable SslHandler findTlsHandler() {
+        return channel.pipeline().get(SslHandler.class);
+    }
+
+    private InetAddress getClientAddress() {
+        return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    }
+}
