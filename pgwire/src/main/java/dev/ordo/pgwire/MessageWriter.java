@@ -76,8 +76,8 @@ final class MessageWriter implements ResponseWriter {
     @Override
     public void truncate(long position) {
         if (position < basePosition + releasedLength) {
-            throw new IllegalStateException("position=%d precedes releasedPosition=%d"
-                    .formatted(position, basePosition + releasedLength));
+            throw new IllegalStateException(
+                    "position=%d precedes releasedPosition=%d".formatted(position, basePosition + releasedLength));
         }
         buffer.truncate((int) (position - basePosition));
     }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -128,14 +129,13 @@ final class SessionHandler extends ConnectionHandler {
             }
             MessageDispatcher.dispatch(reader, session);
         }
-        suspend(session.getSuspension() instanceof Suspension pending ? pending : Suspension.OUTPUT);
+        suspend(Objects.requireNonNullElse(session.getSuspension(), Suspension.OUTPUT));
     }
 
     private void awaitInput() {
         sendOutput();
         if (server.isDraining() && session.isIdle()) {
-            throw new SqlException(
-                    SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
+            throw new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
         }
         if (!channel.isWritable()) {
             state = State.AWAITING_WRITABILITY;

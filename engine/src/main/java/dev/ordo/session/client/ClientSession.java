@@ -64,7 +64,10 @@ public final class ClientSession implements AutoCloseable {
         objects.removeStatement("");
         objects.closePortal("");
         SimpleQuery query = new SimpleQuery(text, writer, block, preparer, runner);
-        start(true, mode -> query.run(mode) instanceof Suspension pending ? pending : endRequest(mode));
+        start(true, mode -> {
+            Suspension pending = query.run(mode);
+            return pending != null ? pending : endRequest(mode);
+        });
     }
 
     /** Handles Parse. An OID of 0 leaves the parameter's type to be inferred. */
@@ -81,7 +84,8 @@ public final class ClientSession implements AutoCloseable {
             }
             PreparedStatement statement = PreparedStatement.EMPTY;
             if (!statements.isEmpty()) {
-                if (preparer.awaitSite(statements.getFirst()) instanceof Suspension pending) {
+                Suspension pending = preparer.awaitSite(statements.getFirst());
+                if (pending != null) {
                     return pending;
                 }
                 statement = preparer.prepare(statements.getFirst(), preparer.resolveTypes(parameterOids), mode);
@@ -128,8 +132,11 @@ public final class ClientSession implements AutoCloseable {
             byte[] bytes = parameters[index];
             try {
                 if (bytes != null) {
-                    values[index] =
-                            WireFormat.decode(block.valueContext.refreshLabels(types.get(index)), formats.isBinary(index), bytes, block.valueContext);
+                    values[index] = WireFormat.decode(
+                            block.valueContext.refreshLabels(types.get(index)),
+                            formats.isBinary(index),
+                            bytes,
+                            block.valueContext);
                 }
             } catch (SqlException e) {
                 throw e.withContext("parameter $" + (index + 1));
@@ -318,11 +325,11 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private @Nullable Suspension endRequest(ReadMode mode) {
-        if (block.getState() == TransactionBlock.State.IMPLICIT && block.commit(mode) instanceof Suspension pending) {
-            return pending;
+        Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
+        if (pending == null) {
+            writeReadyForQuery();
         }
-        writeReadyForQuery();
-        return null;
+        return pending;
     }
 
     private void fail(SqlException error) {

@@ -23,8 +23,8 @@ final class CopyLoad {
     /** The data that is collected for one hand-off to a worker. */
     private static final int BATCH_BYTES = 256 << 10;
 
-    private static final long MAX_ATOMIC_BYTES = 128 << 20;
-    private static final long PART_BYTES = 16 << 20;
+    private static final long MAX_ATOMIC_BYTES = 32 << 20;
+    private static final long PART_BYTES = 8 << 20;
     private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
 
     private final Copy copy;
@@ -51,8 +51,8 @@ final class CopyLoad {
         this.context = context;
         this.block = block;
         Transaction transaction = block.beginStatement();
-        this.canCommitInParts = block.canCommitInParts()
-                && !context.settings.getValues().isOn(Setting.ATOMIC_COPY);
+        this.canCommitInParts =
+                block.canCommitInParts() && !context.settings.getValues().isOn(Setting.ATOMIC_COPY);
         this.inserter = openInserter(transaction, mode);
         this.columns = inserter.getColumns();
         CopyOptions options = CopyOptions.parse(

@@ -80,8 +80,8 @@ final class OnlineSchemaChange {
         Suspension suspension = block.commitPart(mode);
         if (suspension == null) {
             stepResult = null;
-            driver.handleCommit(
-                    (result.getReplayedResult() instanceof QueryResult replayed ? replayed : result).getCommandTag());
+            QueryResult replayed = result.getReplayedResult();
+            driver.handleCommit((replayed != null ? replayed : result).getCommandTag());
         }
         return suspension;
     }

@@ -12,7 +12,8 @@ final class Portal {
     static final @Nullable Object[] NO_PARAMETERS = {};
 
     /** Null if the statement has no result set. */
-    @Nullable List<ResultColumn> columns;
+    @Nullable
+    List<ResultColumn> columns;
 
     final Formats formats;
 

@@ -118,7 +118,9 @@ final class SessionCommands {
                 || command instanceof Execute
                 || command instanceof DeclareCursor
                 || command instanceof SetConstraints
-                || (command instanceof ShowVariable(String name) && name != null && Setting.find(name) == Setting.SEQNO);
+                || (command instanceof ShowVariable(String name)
+                        && name != null
+                        && Setting.find(name) == Setting.SEQNO);
     }
 
     private static @Nullable Suspension complete(Portal portal, String tag) {
@@ -228,7 +230,8 @@ final class SessionCommands {
     private String prepare(Prepare prepare, ReadMode mode) {
         List<String> searchPath = Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName());
         List<@Nullable SqlType> types = new ArrayList<>();
-        prepare.parameterTypes().forEach(name -> types.add(context.engine.getCatalog().getType(name, searchPath)));
+        prepare.parameterTypes()
+                .forEach(name -> types.add(context.engine.getCatalog().getType(name, searchPath)));
         objects.addStatement(prepare.name(), preparer.prepare(prepare.statement(), types, mode));
         return "PREPARE";
     }
@@ -300,7 +303,9 @@ final class SessionCommands {
 
     private @Nullable Suspension fetch(Fetch fetch, Portal portal) {
         Portal cursor = objects.getPortal(fetch.cursorName());
-        if (cursor.result == null || cursor.isComplete || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
+        if (cursor.result == null
+                || cursor.isComplete
+                || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
             throw new SqlException(
                     SqlState.INVALID_CURSOR_STATE, "\"%s\" is not an open cursor".formatted(fetch.cursorName()));
         }

@@ -109,8 +109,10 @@ final class SessionContext implements ClientContext {
             case SEQNO -> Long.toString(engine.getAppliedSeqno());
             case IN_HOT_STANDBY -> formatBoolean(!engine.isCurrent());
             case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isCurrent());
-            case IS_SUPERUSER ->
-                formatBoolean(engine.getCatalog().findRole(getRoleName()) instanceof Role role && role.isSuperuser());
+            case IS_SUPERUSER -> {
+                Role role = engine.getCatalog().findRole(getRoleName());
+                yield formatBoolean(role != null && role.isSuperuser());
+            }
             default -> settings.getValues().get(setting);
         };
     }

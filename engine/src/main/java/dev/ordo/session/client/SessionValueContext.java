@@ -54,9 +54,9 @@ final class SessionValueContext implements ValueContext {
     /** Returns {@code type} with the enum labels that were added after a statement was prepared with it. */
     SqlType refreshLabels(SqlType type) {
         SqlType scalarType = type.isArray() ? type.elementType() : type;
-        if (scalarType.kind() == TypeKind.ENUM
-                && context.engine.getCatalog().findType(scalarType.oid()) instanceof SqlType latest
-                && latest.labels().size() >= scalarType.labels().size()) {
+        SqlType latest =
+                scalarType.kind() == TypeKind.ENUM ? context.engine.getCatalog().findType(scalarType.oid()) : null;
+        if (latest != null && latest.labels().size() >= scalarType.labels().size()) {
             return type.isArray() ? latest.arrayType() : latest;
         }
         return type;

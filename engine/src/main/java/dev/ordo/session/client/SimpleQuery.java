@@ -41,7 +41,8 @@ final class SimpleQuery {
             }
         }
         while (statementIndex < statements.size()) {
-            Suspension suspension = runStatement(statements.get(statementIndex), statementIndex == statements.size() - 1, mode);
+            Suspension suspension =
+                    runStatement(statements.get(statementIndex), statementIndex == statements.size() - 1, mode);
             if (suspension != null) {
                 return suspension;
             }

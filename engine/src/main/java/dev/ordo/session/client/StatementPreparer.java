@@ -7,10 +7,10 @@ import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.WouldBlockException;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ final class StatementPreparer {
     List<@Nullable SqlType> resolveTypes(int[] oids) {
         List<@Nullable SqlType> types = new ArrayList<>(oids.length);
         for (int oid : oids) {
-            SqlType type = oid == 0 ? Types.UNKNOWN : context.engine.getCatalog().findType(oid);
+            SqlType type =
+                    oid == 0 ? Types.UNKNOWN : context.engine.getCatalog().findType(oid);
             if (type == null) {
                 throw SqlException.unsupported("the parameter type with OID " + Integer.toUnsignedString(oid));
             }
@@ -59,7 +60,10 @@ final class StatementPreparer {
     @Nullable
     Suspension awaitSite(ParsedStatement parsed) {
         block.checkNotFailed(parsed.statement());
-        return parsed.statement() instanceof SessionStatement command && !(command instanceof SessionStatement.DeclareCursor) ? null : block.awaitSite();
+        return parsed.statement() instanceof SessionStatement command
+                        && !(command instanceof SessionStatement.DeclareCursor)
+                ? null
+                : block.awaitSite();
     }
 
     PreparedStatement prepare(ParsedStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
@@ -70,7 +74,10 @@ final class StatementPreparer {
         if (command instanceof SessionStatement.DeclareCursor declaration) {
             PreparedSql query = prepareSql(declaration.query(), declaredTypes, mode);
             return new PreparedStatement(
-                    query, command, query.getParameterTypes(), declaration.query().offset());
+                    query,
+                    command,
+                    query.getParameterTypes(),
+                    declaration.query().offset());
         }
         List<SqlType> parameterTypes = new ArrayList<>();
         declaredTypes.forEach(type -> parameterTypes.add(type != null ? type : Types.TEXT));
@@ -98,7 +105,10 @@ final class StatementPreparer {
     @Nullable
     List<ResultColumn> getColumns(PreparedStatement statement) {
         return switch (statement.command()) {
-            case null -> statement.sql() instanceof PreparedSql sql && sql.returnsRows() ? sql.getColumns() : null;
+            case null ->
+                statement.sql() != null && statement.sql().returnsRows()
+                        ? statement.sql().getColumns()
+                        : null;
             case SessionStatement.ShowVariable show -> getShowColumns(show.name());
             case SessionStatement.Fetch fetch when !fetch.isMove() -> objects.getPortal(fetch.cursorName()).columns;
             case SessionStatement.Execute execute -> getColumns(getExecutableStatement(execute.name()));

@@ -278,7 +278,8 @@ final class TransactionBlock {
         checkInBlock("SAVEPOINT");
         if (savepoints.size() >= MAX_SAVEPOINT_COUNT) {
             throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED, "the transaction exceeds maxSavepointCount=" + MAX_SAVEPOINT_COUNT);
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the transaction exceeds maxSavepointCount=" + MAX_SAVEPOINT_COUNT);
         }
         savepoints.add(new Savepoint(
                 name, ++savepointSequence, getTransaction().createSavepoint(), context.settings.createCheckpoint()));

@@ -29,7 +29,8 @@ public final class CopyRowDecoder {
         this.columns = columns;
         this.options = options;
         List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
-        this.reader = options.isBinary() ? new BinaryRowReader(columnNames) : new DelimitedRowReader(options, columnNames);
+        this.reader =
+                options.isBinary() ? new BinaryRowReader(columnNames) : new DelimitedRowReader(options, columnNames);
     }
 
     /** Appends a chunk of the data, which may end anywhere. */

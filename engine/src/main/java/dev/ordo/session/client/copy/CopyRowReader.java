@@ -42,8 +42,7 @@ abstract class CopyRowReader {
     final void append(byte[] chunk, int offset, int length) {
         int retainedLength = end - rowStart;
         if (retainedLength > MAX_ROW_BYTES) {
-            throw new SqlException(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED, "a COPY row exceeds maxRowBytes=" + MAX_ROW_BYTES)
+            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a COPY row exceeds maxRowBytes=" + MAX_ROW_BYTES)
                     .withHint("Check the data for an unterminated quoted field.");
         }
         if (end + length > buffer.length) {

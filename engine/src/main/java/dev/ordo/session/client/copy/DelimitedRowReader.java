@@ -16,7 +16,7 @@ final class DelimitedRowReader extends CopyRowReader {
     private static final byte[] UTF_8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
     private static final byte[] UTF_16LE_BYTE_ORDER_MARK = {(byte) 0xff, (byte) 0xfe};
     private static final byte[] UTF_16BE_BYTE_ORDER_MARK = {(byte) 0xfe, (byte) 0xff};
-    private static final String COMMON_DELIMITERS = ",;\t|";
+    private static final List<Character> COMMON_DELIMITERS = List.of(',', ';', '\t', '|');
 
     private final CopyOptions options;
     private final boolean isCsv;
@@ -170,7 +170,8 @@ final class DelimitedRowReader extends CopyRowReader {
             boolean isNull = Arrays.equals(buffer, index, fieldEnd, nullMarker, 0, nullMarker.length)
                     ? !options.forceNotNull()[field]
                     : options.forceNull()[field]
-                            && Arrays.equals(fieldBytes, valueStart, fieldBytesLength, nullMarker, 0, nullMarker.length);
+                            && Arrays.equals(
+                                    fieldBytes, valueStart, fieldBytesLength, nullMarker, 0, nullMarker.length);
             fieldStarts[field] = valueStart;
             fieldLengths[field] = isNull ? NULL_LENGTH : fieldBytesLength - valueStart;
             index = fieldEnd + 1;
@@ -185,7 +186,7 @@ final class DelimitedRowReader extends CopyRowReader {
         String line = abbreviateLine(start, lineEnd);
         SqlException error = createFormatError("missing data for column \"%s\"".formatted(columnNames.get(field)))
                 .withDetail("The line is \"%s\".".formatted(line));
-        for (char candidate : COMMON_DELIMITERS.toCharArray()) {
+        for (char candidate : COMMON_DELIMITERS) {
             if (candidate != options.delimiter() && line.indexOf(candidate) >= 0) {
                 return error.withHint("If the fields are separated by %1$s, add the option DELIMITER %1$s."
                         .formatted(candidate == '\t' ? "E'\\t'" : "'" + candidate + "'"));

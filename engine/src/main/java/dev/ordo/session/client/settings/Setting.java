@@ -130,7 +130,8 @@ public enum Setting {
         try {
             return parser.apply(value);
         } catch (SqlException e) {
-            throw new SqlException(e.state(), "invalid value for parameter \"%s\": \"%s\"".formatted(displayName, value))
+            throw new SqlException(
+                            e.state(), "invalid value for parameter \"%s\": \"%s\"".formatted(displayName, value))
                     .withDetail(e.getMessage());
         }
     }

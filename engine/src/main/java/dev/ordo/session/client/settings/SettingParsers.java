@@ -21,7 +21,8 @@ final class SettingParsers {
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{0,9})?)\\s*(ms|s|min|h|d)?\\s*");
     private static final List<String> DURATION_UNITS = List.of("d", "h", "min", "s", "ms");
     private static final long[] DURATION_UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1000, 1};
-    private static final Pattern SCHEMA_NAME = Pattern.compile("\\G\\s*+(?:((?:\"[^\"]*+\")++)|([^\\s,\"]++))\\s*+(?:,|$)");
+    private static final Pattern SCHEMA_NAME =
+            Pattern.compile("\\G\\s*+(?:((?:\"[^\"]*+\")++)|([^\\s,\"]++))\\s*+(?:,|$)");
 
     private SettingParsers() {}
 

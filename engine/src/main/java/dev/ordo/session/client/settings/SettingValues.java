@@ -4,7 +4,7 @@ import dev.ordo.session.ReadConsistency;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlTimeZone;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,12 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable value for every setting, with the parsed form of those that statements use. */
 public final class SettingValues {
-    public static final SettingValues DEFAULTS = new SettingValues(
-            Arrays.stream(Setting.values()).map(Setting::getDefaultValue).toArray(String[]::new), Map.of(), null);
+    public static final SettingValues DEFAULTS = new SettingValues(new EnumMap<>(Setting.class), Map.of(), null);
 
     private static final int MAX_CUSTOM_SETTING_COUNT = 1000;
 
-    private final String[] values;
+    private final EnumMap<Setting, String> values;
     private final Map<String, String> customValues;
     private final SqlTimeZone timeZone;
     private final List<String> searchPath;
@@ -31,7 +30,8 @@ public final class SettingValues {
     private final long idleSessionTimeoutNanos;
 
     /** Parses only the values that differ from those of {@code base}, so that the others keep their identity. */
-    private SettingValues(String[] values, Map<String, String> customValues, @Nullable SettingValues base) {
+    private SettingValues(
+            EnumMap<Setting, String> values, Map<String, String> customValues, @Nullable SettingValues base) {
         this.values = values;
         this.customValues = customValues;
         timeZone = derive(Setting.TIME_ZONE, SqlTimeZone::parse, base, SettingValues::getTimeZone);
@@ -60,8 +60,8 @@ public final class SettingValues {
         if (value.equals(get(setting))) {
             return this;
         }
-        String[] newValues = values.clone();
-        newValues[setting.ordinal()] = value;
+        EnumMap<Setting, String> newValues = values.clone();
+        newValues.put(setting, value);
         return new SettingValues(newValues, customValues, this);
     }
 
@@ -78,7 +78,8 @@ public final class SettingValues {
     }
 
     public String get(Setting setting) {
-        return values[setting.ordinal()];
+        String value = values.get(setting);
+        return value != null ? value : setting.getDefaultValue();
     }
 
     public boolean isOn(Setting setting) {
