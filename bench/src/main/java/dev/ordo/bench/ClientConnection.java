@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One JDBC connection with its prepared statements. It reopens on the first use after {@link #close}. */
+/** One JDBC connection with its prepared statements. After {@link #close}, only a new attempt reopens it. */
 final class ClientConnection {
     private final SiteClient client;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
@@ -41,7 +41,7 @@ final class ClientConnection {
 
     int update(String sql, Object... parameters) throws SQLException {
         PreparedStatement statement = bind(sql, parameters);
-        isCommitSent = open().getAutoCommit();
+        isCommitSent = getOpenConnection().getAutoCommit();
         return statement.executeUpdate();
     }
 
@@ -51,7 +51,7 @@ final class ClientConnection {
 
     void commit() throws SQLException {
         isCommitSent = true;
-        open().commit();
+        getOpenConnection().commit();
     }
 
     /** Ends any open transaction, by closing the connection if the rollback fails. */
@@ -79,8 +79,16 @@ final class ClientConnection {
         }
     }
 
+    private Connection getOpenConnection() throws SQLException {
+        Connection current = connection;
+        if (current == null) {
+            throw new SQLException("the run ended inside the transaction", "08003");
+        }
+        return current;
+    }
+
     private PreparedStatement bind(String sql, Object[] parameters) throws SQLException {
-        Connection current = open();
+        Connection current = getOpenConnection();
         PreparedStatement statement = statements.get(sql);
         if (statement == null) {
             statement = current.prepareStatement(sql);

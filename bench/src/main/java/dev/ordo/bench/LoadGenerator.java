@@ -22,7 +22,7 @@ public final class LoadGenerator {
 
     private static final double READ_POOL_SECONDS = 0.001;
     private static final int SPARE_CONNECTION_COUNT = 8;
-    private static final int CONNECT_THREAD_COUNT = 32;
+    private static final int CONNECT_THREAD_COUNT = 64;
     private static final long THREAD_STACK_BYTES = 256 * 1024;
 
     private final RunSettings settings;
