@@ -6,6 +6,9 @@ import dev.ordo.cli.cluster.ClusterCommand;
 import dev.ordo.cli.recovery.BackupCommand;
 import dev.ordo.cli.recovery.SiteCommand;
 import dev.ordo.cli.recovery.VerifyCommand;
+import dev.ordo.cli.site.InitCommand;
+import dev.ordo.cli.site.ServerCommand;
+import dev.ordo.cli.site.StatusCommand;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +23,9 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             DemoCommand.class,
+            InitCommand.class,
+            ServerCommand.class,
+            StatusCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             VerifyCommand.class,

@@ -123,6 +123,11 @@ public final class SegmentedLog implements Closeable {
         return segments.isEmpty() ? 0 : segments.getFirst().firstSeqno;
     }
 
+    /** Returns the seqno after the last record, or 0 if the log was never written. Writer's thread only. */
+    public long getNextSeqno() {
+        return nextSeqno;
+    }
+
     /** Returns the disk space of the retained segments, approximately. */
     public long getSizeBytes() {
         return (long) manifest.segments().size() * segmentBytes;

@@ -11,19 +11,21 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connection of one lane to one peer. An idle end sends empty frames, and a silent connection is closed: after a
+ * The connection of one lane to one peer. A frame holds a topic byte and a message. An idle end sends empty frames, and a silent connection is closed: after a
  * partition, a new connection is faster than TCP's retransmission backoff.
  */
 final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOGGER = LoggerFactory.getLogger(LaneConnection.class);
     private static final long KEEPALIVE_INTERVAL_MILLIS = 400;
     private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+    private static final int SECRET_TOPIC = 255;
     private static final int INITIAL_BATCH_BYTES = 4096;
     /** A longer message is not copied into the batch. */
     private static final int MAX_COPIED_MESSAGE_BYTES = 64 << 10;
@@ -35,6 +37,8 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final TransportCounters counters;
     /** The frames since the last flush, which become one TLS record and one system call. Sender's thread only. */
     private @Nullable ByteBuf batch;
+
+    private @Nullable DatagramLink datagramLink;
 
     LaneConnection(int peerId, Lane lane, Channel channel, Transport.Receiver receiver, TransportCounters counters) {
         this.peerId = peerId;
@@ -49,8 +53,19 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
         pipeline.addLast(
                 new IdleStateHandler(SILENCE_TIMEOUT_MILLIS / 2, KEEPALIVE_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
-                Channels.createFrameDecoder(Transport.MAX_MESSAGE_BYTES),
+                Channels.createFrameDecoder(1 + Transport.MAX_MESSAGE_BYTES),
                 this);
+    }
+
+    /** Exchanges the secrets of a datagram link, which ends with this connection. */
+    void startDatagramLink(DatagramPort port, boolean isDialer) {
+        byte[] secret = DatagramPort.generateSecret();
+        DatagramLink link =
+                port.createLink(peerId, secret, isDialer ? (InetSocketAddress) channel.remoteAddress() : null);
+        datagramLink = link;
+        channel.closeFuture().addListener(_ -> port.removeLink(peerId, link));
+        appendMessage(SECRET_TOPIC, secret);
+        flushBatch();
     }
 
     boolean canSend() {
@@ -58,12 +73,12 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Queues {@code message}, and returns whether it started a batch, which {@link #flushBatch} must send. */
-    boolean appendMessage(byte[] message) {
+    boolean appendMessage(int topic, byte[] message) {
         boolean startsBatch = batch == null;
         if (batch == null) {
             batch = channel.alloc().heapBuffer(INITIAL_BATCH_BYTES);
         }
-        batch.writeInt(message.length);
+        batch.writeInt(1 + message.length).writeByte(topic);
         if (message.length <= MAX_COPIED_MESSAGE_BYTES) {
             batch.writeBytes(message);
         } else {
@@ -94,8 +109,14 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         counters.receivedBytes.add(Channels.FRAME_HEADER_BYTES + frame.readableBytes());
-        if (frame.isReadable()) {
-            receiver.receiveMessage(peerId, ByteBufUtil.getBytes(frame));
+        if (!frame.isReadable()) {
+            return;
+        }
+        int topic = frame.readUnsignedByte();
+        if (topic != SECRET_TOPIC) {
+            receiver.receiveMessage(peerId, topic, ByteBufUtil.getBytes(frame));
+        } else if (datagramLink != null) {
+            datagramLink.setReceiveSecret(ByteBufUtil.getBytes(frame));
         }
     }
 

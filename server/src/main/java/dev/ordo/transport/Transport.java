@@ -1,5 +1,7 @@
 package dev.ordo.transport;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.netty.channel.Channel;
@@ -12,6 +14,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -41,21 +45,23 @@ import org.slf4j.LoggerFactory;
  * its queue is full. Of two sites, the one with the higher id dials, and keeps redialing.
  *
  * <p>The latency-critical lanes run on the protocol's own event loop, so that a message crosses no thread between the
- * socket and the protocol. Catch-up and bulk data run on a background event loop.
+ * socket and the protocol. Catch-up and bulk data run on a background event loop. With {@link #enableDatagrams}, messages
+ * of those lanes take UDP whenever {@link DatagramPolicy} permits, so they may overtake each other.
  */
-public final class Transport implements BulkTransport, AutoCloseable {
+public final class Transport implements BulkTransport, Closeable {
     public static final int MAX_MESSAGE_BYTES = 16 << 20;
     public static final int MAX_SITE_ID = 63;
     private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
     private static final Lane[] LANES = Lane.values();
     private static final Duration REDIAL_DELAY = Duration.ofMillis(100);
     private static final Duration REFUSED_REDIAL_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_LOGGED_CAUSE_LENGTH = 300;
     private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
 
     /** Receives messages: those of {@link Lane#CATCH_UP} on a background thread, the others on the protocol's. */
     @FunctionalInterface
     public interface Receiver {
-        void receiveMessage(int peerId, byte[] message);
+        void receiveMessage(int peerId, int topic, byte[] message);
     }
 
     private final int localId;
@@ -80,6 +86,7 @@ public final class Transport implements BulkTransport, AutoCloseable {
     /** The connections with a batch to flush. Protocol thread only. */
     private final List<LaneConnection> unflushedConnections = new ArrayList<>();
 
+    private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
 
     /** Binds {@code listenAddress}. No connection is made or accepted before {@link #start}. */
@@ -103,6 +110,19 @@ public final class Transport implements BulkTransport, AutoCloseable {
         }
     }
 
+    /** Also carries the latency-critical lanes over UDP, on the same port number. Call it before any connection. */
+    public void enableDatagrams() throws IOException {
+        InetSocketAddress address = (InetSocketAddress) listener.getLocalAddress();
+        try {
+            datagrams = DatagramPort.open(localId, address, receiver, counters).orElse(null);
+        } catch (IOException exception) {
+            throw new IOException("cannot listen for UDP on %s: %s".formatted(address, exception), exception);
+        }
+        if (datagrams != null) {
+            channels.add(datagrams.register(protocolLoop));
+        }
+    }
+
     /** Starts to accept connections. */
     public void start() {
         connectorThreads.execute(this::acceptConnections);
@@ -121,18 +141,28 @@ public final class Transport implements BulkTransport, AutoCloseable {
         }
     }
 
-    /** Queues {@code message} until {@link #flush}. The array must not be modified afterwards. Protocol thread only. */
-    public void send(int peerId, Lane lane, byte[] message) {
+    /**
+     * Queues {@code message} until {@link #flush}. The array must not be modified afterwards. Protocol thread only.
+     *
+     * @param topic 0 to 254; tells the receiver which component the message is for
+     */
+    public void send(int peerId, Lane lane, int topic, byte[] message) {
+        if (datagrams != null && lane != Lane.CATCH_UP && datagrams.offerMessage(peerId, topic, message)) {
+            return;
+        }
         LaneConnection connection = connections.get(getConnectionIndex(peerId, lane));
         if (connection == null || !connection.canSend()) {
             counters.droppedMessageCount.increment();
-        } else if (connection.appendMessage(message)) {
+        } else if (connection.appendMessage(topic, message)) {
             unflushedConnections.add(connection);
         }
     }
 
     /** Sends the queued messages, with one system call for each connection. Protocol thread only. */
     public void flush() {
+        if (datagrams != null) {
+            datagrams.flush();
+        }
         for (LaneConnection connection : unflushedConnections) {
             connection.flushBatch();
         }
@@ -190,7 +220,7 @@ public final class Transport implements BulkTransport, AutoCloseable {
                     if (exception instanceof ProtocolException || exception.getCause() instanceof SSLException) {
                         delay = REFUSED_REDIAL_DELAY;
                     }
-                    warnOnce("Cannot connect to site %d: %s".formatted(peerId, exception.getMessage()));
+                    warnOnce("Cannot connect to site " + peerId, exception);
                 }
                 Thread.sleep(delay);
             }
@@ -208,7 +238,7 @@ public final class Transport implements BulkTransport, AutoCloseable {
                     connectorThreads.execute(() -> serveConnection(socket));
                 } catch (IOException exception) {
                     handshakePermits.release();
-                    warnOnce("Cannot accept a peer connection: " + exception);
+                    warnOnce("Cannot accept a peer connection", exception);
                     Thread.sleep(REDIAL_DELAY);
                 }
             }
@@ -238,7 +268,7 @@ public final class Transport implements BulkTransport, AutoCloseable {
         } catch (IOException exception) {
             counters.refusedConnectionCount.increment();
             String host = remoteAddress instanceof InetSocketAddress address ? address.getHostString() : "a peer";
-            warnOnce("Refused a connection from %s: %s".formatted(host, exception));
+            warnOnce("Refused a connection from " + host, exception);
             Channels.closeSocket(socket);
             return;
         } finally {
@@ -267,12 +297,15 @@ public final class Transport implements BulkTransport, AutoCloseable {
                 isDialer,
                 eventLoop,
                 Connector.HANDSHAKE_TIMEOUT,
-                pipeline -> registerConnection(pipeline, peerId, lane));
+                pipeline -> registerConnection(pipeline, peerId, lane, isDialer));
     }
 
-    private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane) {
+    private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane, boolean isDialer) {
         LaneConnection connection = new LaneConnection(peerId, lane, pipeline.channel(), receiver, counters);
         connection.addHandlers(pipeline);
+        if (lane == Lane.CONTROL && datagrams != null) {
+            connection.startDatagramLink(datagrams, isDialer);
+        }
         int index = getConnectionIndex(peerId, lane);
         LaneConnection replacedConnection = connections.getAndSet(index, connection);
         if (replacedConnection != null) {
@@ -287,10 +320,12 @@ public final class Transport implements BulkTransport, AutoCloseable {
         return peerId * LANES.length + lane.getChannel();
     }
 
-    /** Logs {@code message} at most once a minute. */
-    private void warnOnce(String message) {
-        if (listener.isOpen() && recentWarnings.asMap().putIfAbsent(message, true) == null) {
-            LOGGER.warn("{}", message);
+    /** Logs each {@code event} at most once a minute for each type of cause. */
+    private void warnOnce(String event, IOException exception) {
+        String key = event + Throwables.getRootCause(exception).getClass();
+        if (listener.isOpen() && recentWarnings.asMap().putIfAbsent(key, true) == null) {
+            String cause = Objects.requireNonNullElse(exception.getMessage(), "the connection was closed");
+            LOGGER.warn("{}: {}", event, Ascii.truncate(cause, MAX_LOGGED_CAUSE_LENGTH, "..."));
         }
     }
 

@@ -2,7 +2,7 @@ package dev.ordo.transport;
 
 import java.util.concurrent.atomic.LongAdder;
 
-/** Totals of the protocol lanes since the transport started. Byte counts exclude the headers of TLS and TCP. */
+/** Totals of the protocol lanes since the transport started. Byte counts exclude the headers of TLS, TCP and UDP. */
 public final class TransportCounters {
     final LongAdder sentBytes = new LongAdder();
     final LongAdder receivedBytes = new LongAdder();
@@ -10,6 +10,9 @@ public final class TransportCounters {
     final LongAdder droppedMessageCount = new LongAdder();
     final LongAdder connectionCount = new LongAdder();
     final LongAdder refusedConnectionCount = new LongAdder();
+    final LongAdder sentDatagramCount = new LongAdder();
+    final LongAdder missingDatagramCount = new LongAdder();
+    final LongAdder restoredDatagramCount = new LongAdder();
 
     public long getSentBytes() {
         return sentBytes.sum();
@@ -35,5 +38,19 @@ public final class TransportCounters {
     /** Returns the number of incoming connections that failed the preamble or the authentication. */
     public long getRefusedConnectionCount() {
         return refusedConnectionCount.sum();
+    }
+
+    public long getSentDatagramCount() {
+        return sentDatagramCount.sum();
+    }
+
+    /** Returns the number of datagrams from peers that were lost or overtaken. */
+    public long getMissingDatagramCount() {
+        return missingDatagramCount.sum();
+    }
+
+    /** Returns the number of missing datagrams that parity restored. */
+    public long getRestoredDatagramCount() {
+        return restoredDatagramCount.sum();
     }
 }

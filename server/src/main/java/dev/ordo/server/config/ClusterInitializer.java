@@ -1,11 +1,19 @@
 package dev.ordo.server.config;
 
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.recovery.StoreDirectories;
+import dev.ordo.session.Engine;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StoreOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 
 /** Writes the files of a new cluster: its id, certificates, and each site's configuration and founding data. */
@@ -17,7 +25,25 @@ public final class ClusterInitializer {
         }
     }
 
+    /** Creates the store of a founding site. */
+    @FunctionalInterface
+    public interface StoreFounder {
+        /** Creates and closes a store in {@code storeDirectory}, equal at all sites, and returns its order state. */
+        OrderState createStore(Path storeDirectory, Configuration membership) throws IOException;
+    }
+
+    private static final long FOUNDING_CACHE_BYTES = 8 << 20;
+
     private ClusterInitializer() {}
+
+    /** Returns the first configuration of a cluster of {@code addresses}, all of them voters. */
+    public static Configuration createMembership(List<SiteAddress> addresses) {
+        return new Configuration(
+                0,
+                addresses.stream()
+                        .map(address -> new Configuration.Site(address.id(), true, address.format()))
+                        .toList());
+    }
 
     /**
      * Creates a cluster, and returns the configuration of each of {@code sites}. Writes nothing if an argument is wrong.
@@ -30,8 +56,25 @@ public final class ClusterInitializer {
     public static List<SiteConfiguration> initializeCluster(
             List<Site> sites, Path authorityDirectory, String password, Map<String, String> settings)
             throws IOException {
-        if (sites.isEmpty() || password.isEmpty()) {
-            throw new ConfigurationException("a cluster needs at least one site and a non-empty password");
+        if (password.isEmpty()) {
+            throw new ConfigurationException("the password must not be empty");
+        }
+        String verifier = ScramVerifier.create(password).format();
+        return initializeCluster(sites, authorityDirectory, settings, (storeDirectory, membership) -> {
+            try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(FOUNDING_CACHE_BYTES))) {
+                Engine.createFoundingState(store, membership, verifier);
+                store.advanceDurableLogSeqno(store.getPublishedSeqno());
+                return Objects.requireNonNull(Engine.readOrderState(store.getWriter()));
+            }
+        });
+    }
+
+    /** Creates a cluster whose first state comes from {@code founder}, such as a restored backup. */
+    public static List<SiteConfiguration> initializeCluster(
+            List<Site> sites, Path authorityDirectory, Map<String, String> settings, StoreFounder founder)
+            throws IOException {
+        if (sites.isEmpty()) {
+            throw new ConfigurationException("a cluster needs at least one site");
         }
         UUID clusterId = UUID.randomUUID();
         List<SiteAddress> addresses = sites.stream().map(Site::address).toList();
@@ -47,6 +90,10 @@ public final class ClusterInitializer {
         for (int index = 0; index < sites.size(); index++) {
             SiteConfiguration configuration =
                     writeSite(sites.get(index), contents.get(index), authority, monitorPassword);
+            try (DataDirectory directory = DataDirectory.open(configuration)) {
+                Path storeDirectory = new StoreDirectories(directory.getPath()).getStore();
+                directory.createFoundingLog(founder.createStore(storeDirectory, createMembership(addresses)));
+            }
             configurations.add(configuration);
         }
         return configurations;
@@ -66,7 +113,7 @@ public final class ClusterInitializer {
                 site,
                 formatConfiguration(member.getClusterId(), site, addresses, settings),
                 CertificateAuthority.load(authorityDirectory),
-                Files.readString(member.getSecurityFiles().getMonitorPassword()).strip());
+                member.getSecurityFiles().readMonitorPassword());
     }
 
     private static String formatConfiguration(

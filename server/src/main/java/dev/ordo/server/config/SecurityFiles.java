@@ -29,6 +29,14 @@ public record SecurityFiles(Path directory) {
         return directory.resolve("monitor.password");
     }
 
+    public String readMonitorPassword() throws IOException {
+        String password = Files.readString(getMonitorPassword()).strip();
+        if (password.isEmpty()) {
+            throw new ConfigurationException(getMonitorPassword() + " is empty");
+        }
+        return password;
+    }
+
     /** Throws {@link ConfigurationException} if a secret is accessible to anyone but its owner. */
     public void checkPermissions() throws IOException {
         for (Path secret : List.of(getSiteKey(), getMonitorPassword())) {

@@ -1,6 +1,8 @@
 package dev.ordo.server.config;
 
 import com.google.common.net.HostAndPort;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +20,7 @@ import java.util.regex.Pattern;
 public record Setting<T>(String key, String defaultText, String description, Function<String, T> parser) {
     private static final List<Setting<?>> ALL = new ArrayList<>();
     private static final Pattern SIZE_PATTERN = Pattern.compile("(\\d{1,9})\\s*([KMGT])i?B?");
+    private static final Pattern DURATION_PATTERN = Pattern.compile("(\\d{1,6})\\s*(us|ms|s)");
     private static final String AUTOMATIC = "auto";
 
     public static final Setting<String> DATA_DIRECTORY = define(
@@ -31,7 +34,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             allowAutomatic(text -> text));
     public static final Setting<Integer> CLIENT_MAX_CONNECTIONS = define(
             "client.max_connections",
-            "10000",
+            "20000",
             "Further connections are refused with SQLSTATE 53300.",
             text -> parseInteger(text, 1, 1_000_000));
     public static final Setting<Optional<String>> PEER_LISTEN_ADDRESS = define(
@@ -44,6 +47,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "none",
             "host:port of a link emulator that carries all connections to other sites.",
             Setting::parseProxy);
+    public static final Setting<Boolean> PEER_DATAGRAMS = define(
+            "peer.datagrams",
+            "true",
+            "Whether messages between sites take UDP where it works, which keeps packet loss from delaying commits.",
+            Setting::parseBoolean);
     public static final Setting<String> ADMIN_LISTEN_ADDRESS = define(
             "admin.listen_address",
             "127.0.0.1",
@@ -81,6 +89,46 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             text -> parseSize(text, 1L << 20));
     public static final Setting<String> BACKUP_DIRECTORY = define(
             "backup.directory", "backups", "Receives backups. A relative path starts at this file.", text -> text);
+    public static final Setting<Duration> DRAIN_TIMEOUT = define(
+            "shutdown.drain_timeout",
+            "10s",
+            "How long a shutdown waits for the open transactions of clients.",
+            text -> parseDuration(text, Duration.ZERO));
+    public static final Setting<Duration> FAILURE_TIMEOUT = define(
+            "broadcast.failure_timeout",
+            "400ms",
+            "The silence after which a site counts as failed. Keep it above twice the longest round trip.",
+            text -> parseDuration(text, Duration.ofMillis(50)));
+    public static final Setting<Duration> DISK_TIMEOUT = define(
+            "broadcast.disk_timeout",
+            "1s",
+            "The duration of one log write from which the disk counts as failed.",
+            text -> parseDuration(text, Duration.ofMillis(50)));
+    public static final Setting<Duration> ACK_INTERVAL = define(
+            "broadcast.ack_interval",
+            "1ms",
+            "The least time between two acks, or two seqno assignments. A longer one saves CPU and adds latency.",
+            text -> parseDuration(text, Duration.ZERO));
+    public static final Setting<Boolean> RELAY_PAYLOADS = define(
+            "broadcast.relay_payloads",
+            "false",
+            "Whether the sequencer forwards all payloads. It cuts the other sites' traffic and multiplies its own.",
+            Setting::parseBoolean);
+    public static final Setting<Duration> BATCH_INTERVAL = define(
+            "engine.batch_interval",
+            "1ms",
+            "The least time between two of this site's batches. A longer one saves CPU and adds latency.",
+            text -> parseDuration(text, Duration.ZERO));
+    public static final Setting<Boolean> EARLY_ABORT = define(
+            "engine.early_abort",
+            "true",
+            "Whether a transaction that cannot commit any more is aborted before it is broadcast.",
+            Setting::parseBoolean);
+    public static final Setting<Boolean> REPLAY_ORACLE = define(
+            "engine.replay_oracle",
+            "false",
+            "For tests: replays certified transactions too, and stops the site if a result differs. Slow.",
+            Setting::parseBoolean);
 
     /** Returns all settings, in the order of the configuration file. */
     public static List<Setting<?>> getAll() {
@@ -116,6 +164,30 @@ public record Setting<T>(String key, String defaultText, String description, Fun
         }
         throw new IllegalArgumentException(
                 "a size of at least %dMB, such as 512MB or 4GB".formatted(minimumBytes >> 20));
+    }
+
+    private static Duration parseDuration(String text, Duration minimum) {
+        Matcher matcher = DURATION_PATTERN.matcher(text);
+        if (matcher.matches()) {
+            ChronoUnit unit = switch (matcher.group(2)) {
+                case "us" -> ChronoUnit.MICROS;
+                case "ms" -> ChronoUnit.MILLIS;
+                default -> ChronoUnit.SECONDS;
+            };
+            Duration duration = Duration.of(Long.parseLong(matcher.group(1)), unit);
+            if (duration.compareTo(minimum) >= 0) {
+                return duration;
+            }
+        }
+        throw new IllegalArgumentException(
+                "a duration of at least %dms, such as 500us, 400ms or 2s".formatted(minimum.toMillis()));
+    }
+
+    private static boolean parseBoolean(String text) {
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new IllegalArgumentException("true or false");
+        }
+        return text.equals("true");
     }
 
     private static Optional<HostAndPort> parseProxy(String text) {

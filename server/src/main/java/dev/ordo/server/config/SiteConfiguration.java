@@ -1,6 +1,7 @@
 package dev.ordo.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.ordo.transport.PeerSecurity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -204,6 +205,12 @@ public final class SiteConfiguration {
 
     public SecurityFiles getSecurityFiles() {
         return new SecurityFiles(file.resolveSibling(get(Setting.TLS_DIRECTORY)));
+    }
+
+    public PeerSecurity loadPeerSecurity() throws IOException {
+        SecurityFiles files = getSecurityFiles();
+        return new PeerSecurity(
+                clusterId, files.getAuthorityCertificate(), files.getSiteCertificate(), files.getSiteKey());
     }
 
     public InetSocketAddress getClientListenAddress() {

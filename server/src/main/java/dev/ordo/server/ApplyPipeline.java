@@ -1,0 +1,188 @@
+package dev.ordo.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.DeliveryListener;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.session.Engine;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.storage.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Carries delivered entries from the protocol thread to the engine. One thread decodes optimistically delivered
+ * entries, a pool prefetches their rows, and one thread applies and publishes the uniformly delivered ones. The
+ * broadcast bounds the entries in here, by {@code maxUnappliedBytes}.
+ */
+final class ApplyPipeline implements DeliveryListener, AutoCloseable {
+    private static final long PUBLISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int PREFETCH_TASK_BYTES = 16 << 10;
+    private static final int MAX_PREFETCH_TASKS = 4096;
+
+    /** Is told of each publication, on the apply thread. */
+    interface PublicationListener {
+        /** Reports that {@code entries}, which is reused after the call, are visible to readers. */
+        void handlePublished(List<Entry> entries);
+    }
+
+    private record Slot(Entry entry, CompletableFuture<DecodedEntry> decoded) {}
+
+    private record UniformBatch(List<Slot> slots, long deliveryNanos) {}
+
+    private final Engine engine;
+    private final Store store;
+    private final PublicationListener publicationListener;
+    private final Consumer<String> stateTransferStarter;
+    private final ExecutorService decodeThread;
+    private final ExecutorService prefetchThreads;
+    private final ExecutorService applyThread;
+    private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
+    // The next three belong to the protocol thread.
+    private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
+    private List<Slot> undecodedSlots = new ArrayList<>();
+    private List<Slot> uniformSlots = new ArrayList<>();
+    private volatile boolean isClosed;
+
+    ApplyPipeline(
+            Engine engine,
+            Store store,
+            PublicationListener publicationListener,
+            Consumer<String> stateTransferStarter,
+            int prefetchThreadCount,
+            SiteThreads threads) {
+        this.engine = engine;
+        this.store = store;
+        this.publicationListener = publicationListener;
+        this.stateTransferStarter = stateTransferStarter;
+        decodeThread = threads.createThread("decode");
+        prefetchThreads = new ThreadPoolExecutor(
+                prefetchThreadCount,
+                prefetchThreadCount,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_PREFETCH_TASKS),
+                threads.createFactory("prefetch"),
+                new ThreadPoolExecutor.DiscardPolicy());
+        applyThread = threads.createThread("apply");
+        applyThread.execute(this::applyEntries);
+    }
+
+    @Override
+    public void deliverOptimistic(Entry entry) {
+        Slot slot = new Slot(entry, new CompletableFuture<>());
+        optimisticSlots.addLast(slot);
+        undecodedSlots.add(slot);
+    }
+
+    @Override
+    public void discardOptimistic(long firstSeqno) {
+        flush();
+        List<Slot> discardedSlots = new ArrayList<>();
+        while (!optimisticSlots.isEmpty() && optimisticSlots.getLast().entry().seqno() >= firstSeqno) {
+            discardedSlots.add(optimisticSlots.removeLast());
+        }
+        decodeThread.execute(() -> {
+            for (Slot slot : discardedSlots.reversed()) {
+                if (!slot.decoded().isCompletedExceptionally()) {
+                    engine.discardEntry(slot.decoded().join());
+                }
+            }
+        });
+    }
+
+    @Override
+    public void deliverUniform(long lastSeqno) {
+        while (!optimisticSlots.isEmpty() && optimisticSlots.getFirst().entry().seqno() <= lastSeqno) {
+            uniformSlots.add(optimisticSlots.removeFirst());
+        }
+    }
+
+    @Override
+    public void requireStateTransfer(String reason) {
+        stateTransferStarter.accept(reason);
+    }
+
+    /** Hands the entries since the last call to the other threads, with one wake-up each. Protocol thread only. */
+    void flush() {
+        if (!undecodedSlots.isEmpty()) {
+            List<Slot> slots = undecodedSlots;
+            undecodedSlots = new ArrayList<>();
+            decodeThread.execute(() -> decodeEntries(slots));
+        }
+        if (!uniformSlots.isEmpty()) {
+            applyQueue.add(new UniformBatch(uniformSlots, System.nanoTime()));
+            uniformSlots = new ArrayList<>();
+        }
+    }
+
+    private void decodeEntries(List<Slot> slots) {
+        try {
+            int startIndex = 0;
+            int byteCount = 0;
+            for (int index = 0; index < slots.size(); index++) {
+                Slot slot = slots.get(index);
+                slot.decoded().complete(engine.decodeEntry(slot.entry()));
+                byteCount += slot.entry().estimateBytes();
+                if (byteCount >= PREFETCH_TASK_BYTES || index == slots.size() - 1) {
+                    List<Slot> task = slots.subList(startIndex, index + 1);
+                    prefetchThreads.execute(() -> prefetchRows(task));
+                    startIndex = index + 1;
+                    byteCount = 0;
+                }
+            }
+        } catch (RuntimeException | Error failure) {
+            slots.forEach(slot -> slot.decoded().completeExceptionally(failure));
+            throw failure;
+        }
+    }
+
+    private void prefetchRows(List<Slot> slots) {
+        for (Slot slot : slots) {
+            if (!isClosed && slot.entry().seqno() > store.getPublishedSeqno()) {
+                engine.prefetch(slot.decoded().join());
+            }
+        }
+    }
+
+    private void applyEntries() {
+        List<Entry> unpublishedEntries = new ArrayList<>();
+        long publishDeadlineNanos = 0;
+        while (!isClosed) {
+            UniformBatch batch = Uninterruptibles.takeUninterruptibly(applyQueue);
+            for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
+                Slot slot = batch.slots().get(index);
+                if (unpublishedEntries.isEmpty()) {
+                    publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
+                }
+                engine.applyEntry(slot.decoded().join());
+                unpublishedEntries.add(slot.entry());
+                long nowNanos = System.nanoTime();
+                boolean isIdle = index == batch.slots().size() - 1 && applyQueue.isEmpty();
+                if (isIdle || nowNanos - publishDeadlineNanos >= 0) {
+                    engine.publish(nowNanos - batch.deliveryNanos());
+                    store.advanceDurableLogSeqno(slot.entry().seqno());
+                    publicationListener.handlePublished(unpublishedEntries);
+                    unpublishedEntries.clear();
+                }
+            }
+        }
+    }
+
+    /** Stops the threads. The protocol thread must have stopped. */
+    @Override
+    public void close() {
+        isClosed = true;
+        applyQueue.add(new UniformBatch(List.of(), 0));
+        SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
+    }
+}

@@ -1,0 +1,264 @@
+package dev.ordo.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.Broadcast;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.LogStore;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Vote;
+import dev.ordo.log.CorruptionException;
+import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the broadcast's disk requests off the protocol thread. One thread writes everything that is queued with one
+ * fsync, and repeats failed writes until they succeed. Another reads old entries, and a third prepares segment files.
+ */
+final class DurableLogStore implements LogStore, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DurableLogStore.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration TRIM_INTERVAL = Duration.ofSeconds(1);
+
+    private sealed interface Write {
+        long id();
+    }
+
+    private record Append(long id, List<Entry> entries) implements Write {}
+
+    private record ReplaceVote(long id, Vote vote) implements Write {}
+
+    private record Reset(long id, long firstSeqno, byte[] base) implements Write {}
+
+    private final SegmentedLog log;
+    private final Path voteFile;
+    private final long retentionBytes;
+    private final LongSupplier removableSeqno;
+    private final Consumer<Consumer<Broadcast>> broadcast;
+    private final LongConsumer syncLatencyRecorder;
+    private final ExecutorService writerThread;
+    private final ExecutorService readerThread;
+    private final ExecutorService spareFileThread;
+    private final BlockingQueue<List<Write>> queue = new LinkedBlockingQueue<>();
+    /** The highest seqno whose read found damage, which trimming then removes regardless of the retention. */
+    private final AtomicLong damagedSeqno = new AtomicLong();
+    /** The writes since the last {@link #flush}. Protocol thread only. */
+    private List<Write> unqueuedWrites = new ArrayList<>();
+
+    private volatile @Nullable String writeFailure;
+    private volatile boolean isClosed;
+
+    /**
+     * Creates the store, which writes nothing before {@link #start}.
+     *
+     * @param removableSeqno returns the last seqno that a restart would not need
+     * @param broadcast passes an event to the protocol thread
+     */
+    DurableLogStore(
+            SegmentedLog log,
+            Path voteFile,
+            long retentionBytes,
+            LongSupplier removableSeqno,
+            Consumer<Consumer<Broadcast>> broadcast,
+            LongConsumer syncLatencyRecorder,
+            SiteThreads threads) {
+        this.log = log;
+        this.voteFile = voteFile;
+        this.retentionBytes = retentionBytes;
+        this.removableSeqno = removableSeqno;
+        this.broadcast = broadcast;
+        this.syncLatencyRecorder = syncLatencyRecorder;
+        writerThread = threads.createThread("log-writer");
+        readerThread = threads.createThread("log-reader");
+        spareFileThread = threads.createThread("log-spare");
+    }
+
+    void start() {
+        writerThread.execute(this::runWriter);
+    }
+
+    @Override
+    public void writeVote(long writeId, Vote vote) {
+        unqueuedWrites.add(new ReplaceVote(writeId, vote));
+    }
+
+    @Override
+    public void appendEntries(long writeId, List<Entry> entries) {
+        unqueuedWrites.add(new Append(writeId, List.copyOf(entries)));
+    }
+
+    @Override
+    public void resetLog(long writeId, OrderState base) {
+        unqueuedWrites.add(new Reset(writeId, base.getSeqno() + 1, base.encode()));
+    }
+
+    /** Hands the writes since the last call to the writer, with one wake-up. */
+    void flush() {
+        if (!unqueuedWrites.isEmpty()) {
+            queue.add(unqueuedWrites);
+            unqueuedWrites = new ArrayList<>();
+        }
+    }
+
+    @Override
+    public void readEntries(long readId, long firstSeqno, long lastSeqno, int maxBytes) {
+        readerThread.execute(() -> {
+            List<Entry> entries = readAvailableEntries(firstSeqno, lastSeqno, maxBytes);
+            broadcast.accept(core -> core.handleEntriesRead(readId, entries));
+        });
+    }
+
+    private List<Entry> readAvailableEntries(long firstSeqno, long lastSeqno, int maxBytes) {
+        try {
+            return log.readRecords(firstSeqno, lastSeqno, maxBytes).stream()
+                    .map(Entry::decode)
+                    .toList();
+        } catch (IOException exception) {
+            if (!(exception instanceof CorruptionException)
+                    || damagedSeqno.getAndAccumulate(firstSeqno, Math::max) < firstSeqno) {
+                LOGGER.error("Cannot read the log from seqno={}: {}", firstSeqno, exception.toString());
+            }
+            return List.of();
+        }
+    }
+
+    /** Returns the error of the write that is being repeated. */
+    Optional<String> getWriteFailure() {
+        return Optional.ofNullable(writeFailure);
+    }
+
+    long getSizeBytes() {
+        return log.getSizeBytes();
+    }
+
+    private void runWriter() {
+        Deque<Write> pendingWrites = new ArrayDeque<>();
+        long nextTrimNanos = System.nanoTime();
+        long preparedSizeBytes = -1;
+        try (log) {
+            while (!isClosed) {
+                long timeoutNanos = pendingWrites.isEmpty() ? TRIM_INTERVAL.toNanos() : 0;
+                for (List<Write> writes = queue.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+                        writes != null;
+                        writes = queue.poll()) {
+                    pendingWrites.addAll(writes);
+                }
+                try {
+                    executeWrites(pendingWrites);
+                    if (log.getSizeBytes() != preparedSizeBytes) {
+                        preparedSizeBytes = log.getSizeBytes();
+                        spareFileThread.execute(this::adjustSpareFiles);
+                    }
+                    if (System.nanoTime() - nextTrimNanos >= 0) {
+                        nextTrimNanos = System.nanoTime() + TRIM_INTERVAL.toNanos();
+                        trimLog();
+                    }
+                } catch (IOException exception) {
+                    recordWriteFailure(exception);
+                    Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot close the log: {}", exception.toString());
+        }
+    }
+
+    /** Removes writes once they are durable. The others can be repeated, since an append replaces what it overlaps. */
+    private void executeWrites(Deque<Write> writes) throws IOException {
+        while (!writes.isEmpty()) {
+            long startNanos = System.nanoTime();
+            long lastId = switch (writes.getFirst()) {
+                case Append _ -> appendConsecutiveEntries(writes);
+                case ReplaceVote(long id, Vote vote) -> {
+                    StateFile.write(voteFile, vote.encode());
+                    yield id;
+                }
+                case Reset(long id, long firstSeqno, byte[] base) -> {
+                    log.reset(firstSeqno, base);
+                    yield id;
+                }
+            };
+            broadcast.accept(core -> core.handleWritesSynced(lastId));
+            syncLatencyRecorder.accept(System.nanoTime() - startNanos);
+            while (!writes.isEmpty() && writes.getFirst().id() <= lastId) {
+                writes.removeFirst();
+            }
+            if (writeFailure != null) {
+                writeFailure = null;
+                LOGGER.info("The log accepts writes again");
+            }
+        }
+    }
+
+    /** Writes the leading appends that continue one another with one fsync, and returns the id of the last. */
+    private long appendConsecutiveEntries(Deque<Write> writes) throws IOException {
+        long lastId = 0;
+        long lastSeqno = 0;
+        for (Write write : writes) {
+            if (!(write instanceof Append(long id, List<Entry> entries))
+                    || (!entries.isEmpty() && entries.getFirst().seqno() <= lastSeqno)) {
+                break;
+            }
+            for (Entry entry : entries) {
+                log.append(entry.seqno(), entry.encode());
+                lastSeqno = entry.seqno();
+            }
+            lastId = id;
+        }
+        log.sync();
+        return lastId;
+    }
+
+    private void trimLog() throws IOException {
+        boolean holdsDamage = damagedSeqno.get() >= log.getFirstSeqno();
+        if (log.trimPrefix(removableSeqno.getAsLong(), holdsDamage ? 0 : retentionBytes)) {
+            long firstSeqno = log.getFirstSeqno();
+            broadcast.accept(core -> core.handleLogTrimmed(firstSeqno));
+        }
+    }
+
+    private void recordWriteFailure(IOException exception) {
+        if (writeFailure == null) {
+            LOGGER.error("Cannot write the log; this site is out of the quorum until it can: {}", exception.toString());
+        }
+        writeFailure = String.valueOf(exception.getMessage());
+    }
+
+    private void adjustSpareFiles() {
+        try {
+            if (!isClosed) {
+                log.adjustSpareFiles();
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot preallocate a log segment: {}", exception.toString());
+        }
+    }
+
+    /** Stops the threads. Writes that were not reported as durable may be dropped. */
+    @Override
+    public void close() {
+        isClosed = true;
+        queue.add(List.of());
+        SiteThreads.stopExecutors(writerThread, readerThread, spareFileThread);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.ordo.server;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.RecoveredLog;
+import dev.ordo.broadcast.Vote;
+import dev.ordo.log.CorruptionException;
+import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a starting site found in its log and its vote. The vote is suspect if the disk may have lost writes. */
+record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+    /**
+     * Reads the log and the vote, and makes the returned vote durable.
+     *
+     * @param appliedState the state in the store, or null if the store is empty
+     * @param seedConfiguration the sites to contact if nothing on the disk names any
+     */
+    static LogRecovery recoverLog(
+            SegmentedLog log, Path voteFile, @Nullable OrderState appliedState, Configuration seedConfiguration)
+            throws IOException {
+        List<String> suspicions = new ArrayList<>();
+        Vote vote = readVote(voteFile, suspicions);
+        RecoveredLog recoveredLog = readEntries(log, appliedState, seedConfiguration, suspicions);
+        log.getDamage().ifPresent(suspicions::add);
+        if (!suspicions.isEmpty()) {
+            vote = vote.markSuspect();
+        }
+        if (vote.isSuspect()) {
+            LOGGER.warn(
+                    "This site's disk may have lost writes, so it does not vote before a majority has readmitted it: {}",
+                    suspicions.isEmpty() ? "an earlier start found that" : String.join("; ", suspicions));
+        }
+        StateFile.write(voteFile, vote.encode());
+        return new LogRecovery(vote, recoveredLog);
+    }
+
+    private static Vote readVote(Path voteFile, List<String> suspicions) throws IOException {
+        try {
+            StateFile.Content content = StateFile.read(voteFile);
+            if (content.isCopy()) {
+                suspicions.add(voteFile + " is a restored copy");
+            }
+            return Vote.decode(content.bytes());
+        } catch (CorruptionException exception) {
+            suspicions.add(String.valueOf(exception.getMessage()));
+            return Vote.LOST;
+        }
+    }
+
+    private static RecoveredLog readEntries(
+            SegmentedLog log,
+            @Nullable OrderState appliedState,
+            Configuration seedConfiguration,
+            List<String> suspicions)
+            throws IOException {
+        OrderState logBase = log.getBase().length == 0 ? null : OrderState.decode(log.getBase());
+        OrderState start = logBase;
+        if (appliedState != null && (logBase == null || logBase.getSeqno() <= appliedState.getSeqno())) {
+            start = appliedState;
+        }
+        if (start == null || log.getFirstSeqno() > start.getSeqno() + 1) {
+            suspicions.add("the log does not continue the stored rows");
+            return appliedState == null
+                    ? RecoveredLog.createEmpty(seedConfiguration)
+                    : RecoveredLog.create(appliedState);
+        }
+        RecoveredLog recoveredLog = appliedState != null && appliedState.getSeqno() == start.getSeqno()
+                ? RecoveredLog.create(start)
+                : RecoveredLog.createWithoutState(start);
+        log.recoverRecords(start.getSeqno(), record -> recoveredLog.add(Entry.decode(record)));
+        long lastSeqno = Math.max(log.getNextSeqno() - 1, logBase == null ? 0 : logBase.getSeqno());
+        if (lastSeqno < start.getSeqno()) {
+            suspicions.add("the log ends at seqno=%d, before the stored rows at seqno=%d"
+                    .formatted(lastSeqno, start.getSeqno()));
+        }
+        return recoveredLog;
+    }
+}

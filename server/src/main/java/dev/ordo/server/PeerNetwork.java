@@ -1,0 +1,129 @@
+package dev.ordo.server;
+
+import com.google.common.util.concurrent.RateLimiter;
+import dev.ordo.broadcast.Broadcast;
+import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Network;
+import dev.ordo.broadcast.WireFormatException;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.transport.Lane;
+import dev.ordo.transport.Transport;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Shares the transport among the broadcast, the engine and the status reports, and keeps the peers' addresses. */
+final class PeerNetwork implements Network, AutoCloseable {
+    static final int ENGINE_TOPIC = 1;
+    static final int REPORT_TOPIC = 2;
+    private static final int BROADCAST_TOPIC = 0;
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
+
+    /** Handles the messages of one topic, without blocking. */
+    interface TopicHandler {
+        void handleMessage(int peerId, byte[] message);
+    }
+
+    private final SiteConfiguration configuration;
+    private final ProtocolThread protocolThread;
+    private final Transport transport;
+    private final Map<Integer, TopicHandler> topicHandlers = new ConcurrentHashMap<>();
+    private final RateLimiter warningLimiter = RateLimiter.create(0.1);
+
+    PeerNetwork(SiteConfiguration configuration, ProtocolThread protocolThread) throws IOException {
+        this.configuration = configuration;
+        this.protocolThread = protocolThread;
+        transport = new Transport(
+                configuration.getSiteId(),
+                configuration.getPeerListenAddress(),
+                configuration.loadPeerSecurity(),
+                protocolThread.getEventLoop(),
+                this::receiveMessage);
+        try {
+            if (configuration.get(Setting.PEER_DATAGRAMS)
+                    && configuration.get(Setting.PEER_PROXY).isEmpty()) {
+                transport.enableDatagrams();
+            }
+        } catch (IOException exception) {
+            transport.close();
+            throw exception;
+        }
+    }
+
+    Transport getTransport() {
+        return transport;
+    }
+
+    void setTopicHandler(int topic, TopicHandler handler) {
+        topicHandlers.put(topic, handler);
+    }
+
+    /** Starts to accept connections. The protocol thread must have started. */
+    void start() {
+        transport.start();
+    }
+
+    @Override
+    public void send(int destinationSiteId, Channel channel, byte[] frame) {
+        Lane lane = switch (channel) {
+            case CONTROL -> Lane.CONTROL;
+            case PAYLOAD -> Lane.PAYLOAD;
+            case CATCH_UP -> Lane.CATCH_UP;
+        };
+        transport.send(destinationSiteId, lane, BROADCAST_TOPIC, frame);
+    }
+
+    /** Sends a small message from any thread. */
+    void sendMessage(int peerId, int topic, byte[] message) {
+        protocolThread.post(_ -> transport.send(peerId, Lane.CONTROL, topic, message));
+    }
+
+    /** Makes the sites reachable. An address in the configuration file takes precedence over the replicated one. */
+    @Override
+    public void updateConfiguration(Configuration members) {
+        for (Configuration.Site member : members.sites()) {
+            SiteAddress address = configuration.getSites().stream()
+                    .filter(site -> site.id() == member.id())
+                    .findAny()
+                    .orElseGet(() -> SiteAddress.parse(member.id(), member.descriptor()));
+            configuration
+                    .get(Setting.PEER_PROXY)
+                    .ifPresentOrElse(
+                            proxy -> transport.putPeer(member.id(), proxy.getHost(), proxy.getPort()),
+                            () -> transport.putPeer(member.id(), address.host(), address.peerPort()));
+        }
+    }
+
+    private void receiveMessage(int peerId, int topic, byte[] message) {
+        if (topic != BROADCAST_TOPIC) {
+            TopicHandler handler = topicHandlers.get(topic);
+            if (handler != null) {
+                handler.handleMessage(peerId, message);
+            }
+        } else if (protocolThread.isCurrentThread()) {
+            protocolThread.handleEvent(core -> handleFrame(core, peerId, message));
+        } else {
+            protocolThread.post(core -> handleFrame(core, peerId, message));
+        }
+    }
+
+    private void handleFrame(Broadcast core, int peerId, byte[] frame) {
+        try {
+            core.handleFrame(peerId, frame);
+        } catch (WireFormatException exception) {
+            if (warningLimiter.tryAcquire()) {
+                LOGGER.warn("Ignored a malformed message from site {}: {}", peerId, exception.getMessage());
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        transport.close();
+    }
+}

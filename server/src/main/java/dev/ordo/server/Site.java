@@ -1,0 +1,274 @@
+package dev.ordo.server;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.Broadcast;
+import dev.ordo.broadcast.BroadcastSettings;
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.log.SegmentedLog;
+import dev.ordo.pgwire.PgServer;
+import dev.ordo.pgwire.PgServerConfig;
+import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.StoreDirectories;
+import dev.ordo.recovery.TransferProgress;
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.SecurityFiles;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteMeasurements;
+import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.server.status.SiteStatus;
+import dev.ordo.session.Engine;
+import dev.ordo.session.EngineConfig;
+import dev.ordo.session.client.ClientSessionFactory;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreOptions;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The components of a site and their wiring, from opening the data directory's files to closing them. */
+final class Site implements SiteMonitor.Source {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Site.class);
+    private static final int MAX_SEGMENT_BYTES = 32 << 20;
+    private static final int HOT_ROW_COUNT = 10;
+    private static final int MIN_RETAINED_SEGMENTS = 4;
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration STUCK_PROTOCOL_TIMEOUT = Duration.ofSeconds(10);
+
+    private final RocksStore store;
+    private final ProtocolThread protocolThread;
+    private final DurableLogStore logStore;
+    private final PeerNetwork network;
+    private final SiteMonitor monitor;
+    private final SiteCluster cluster;
+    private final Recovery recovery;
+    private final Engine engine;
+    private final PgServer clientListener;
+
+    /**
+     * Starts the site.
+     *
+     * @param closer receives every started component, also if a later one fails; closing it stops the site
+     * @param restartRequester is told why the site must be stopped and started again
+     */
+    Site(
+            SiteConfiguration configuration,
+            DataDirectory directory,
+            SiteMetrics metrics,
+            SiteThreads threads,
+            Consumer<String> restartRequester,
+            Closer closer)
+            throws IOException {
+        store = RocksStore.open(
+                new StoreDirectories(directory.getPath()).prepareStore(),
+                StoreOptions.createDefault(configuration.getBlockCacheBytes()));
+        closer.register(store::close);
+        long retentionBytes = configuration.get(Setting.LOG_RETENTION);
+        SegmentedLog log = SegmentedLog.open(
+                directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
+        LogRecovery logRecovery = LogRecovery.recoverLog(
+                log,
+                directory.getVoteFile(),
+                readAppliedState(store),
+                ClusterInitializer.createMembership(configuration.getSites()));
+
+        protocolThread = new ProtocolThread(threads);
+        closer.register(protocolThread::close);
+        network = new PeerNetwork(configuration, protocolThread);
+        closer.register(network::close);
+        logStore = new DurableLogStore(
+                log,
+                directory.getVoteFile(),
+                retentionBytes,
+                this::getRemovableSeqno,
+                protocolThread::post,
+                metrics::recordLogSync,
+                threads);
+        closer.register(logStore::close);
+        monitor = new SiteMonitor(configuration, this, metrics, network, threads);
+        cluster = new SiteCluster(
+                configuration.getSiteId(),
+                protocolThread,
+                network,
+                monitor,
+                metrics,
+                this::handleDivergence,
+                restartRequester);
+        recovery = new Recovery(configuration, store, network.getTransport(), cluster);
+        SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
+        engine = new Engine(
+                createEngineConfig(configuration),
+                store,
+                cluster,
+                scheduler,
+                new SecureRandom(),
+                recovery.getAdminFunctions());
+        ApplyPipeline pipeline = new ApplyPipeline(
+                engine,
+                store,
+                cluster::handlePublished,
+                recovery::requireStateTransfer,
+                Math.max(2, configuration.getCpuCount() / 2),
+                threads);
+        closer.register(scheduler::close);
+        closer.register(pipeline::close);
+        closer.register(protocolThread::stopBroadcast);
+
+        Broadcast broadcast = new Broadcast(
+                configuration.getSiteId(),
+                createBroadcastSettings(configuration),
+                logRecovery.vote(),
+                logRecovery.recoveredLog(),
+                network,
+                logStore,
+                pipeline,
+                System::nanoTime,
+                new SplittableRandom(new SecureRandom().nextLong()));
+        cluster.setIncarnation(broadcast.getIncarnation());
+        recovery.start(engine);
+        protocolThread.start(broadcast, () -> {
+            logStore.flush();
+            pipeline.flush();
+            network.getTransport().flush();
+        });
+        logStore.start();
+        network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
+        network.start();
+        engine.start();
+        try {
+            clientListener =
+                    PgServer.start(createClientListenerConfig(configuration), new ClientSessionFactory(engine));
+            closer.register(clientListener::close);
+        } finally {
+            closer.register(engine::close);
+            closer.register(recovery::close);
+        }
+        closer.register(monitor::close);
+        monitor.start();
+    }
+
+    private static @Nullable OrderState readAppliedState(RocksStore store) {
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            return Engine.readOrderState(snapshot);
+        }
+    }
+
+    private static EngineConfig createEngineConfig(SiteConfiguration configuration) {
+        return new EngineConfig(
+                configuration.getSiteId(),
+                configuration.get(Setting.BATCH_INTERVAL).toNanos(),
+                configuration.get(Setting.EARLY_ABORT),
+                configuration.get(Setting.REPLAY_ORACLE));
+    }
+
+    private static BroadcastSettings createBroadcastSettings(SiteConfiguration configuration) {
+        BroadcastSettings defaults = BroadcastSettings.DEFAULT;
+        return new BroadcastSettings(
+                configuration.get(Setting.FAILURE_TIMEOUT).toNanos(),
+                configuration.get(Setting.DISK_TIMEOUT).toNanos(),
+                configuration.get(Setting.ACK_INTERVAL).toNanos(),
+                configuration.get(Setting.RELAY_PAYLOADS),
+                Math.min(defaults.maxInFlightBytes(), Math.max(8 << 20, configuration.getHeapBytes() / 64)),
+                Math.min(defaults.maxUnappliedBytes(), configuration.getHeapBytes() / 32));
+    }
+
+    private static PgServerConfig createClientListenerConfig(SiteConfiguration configuration) throws IOException {
+        SecurityFiles files = configuration.getSecurityFiles();
+        SslContext tls = SslContextBuilder.forServer(
+                        files.getSiteCertificate().toFile(), files.getSiteKey().toFile())
+                .build();
+        return new PgServerConfig(
+                configuration.getClientListenAddress(),
+                tls,
+                configuration.get(Setting.CLIENT_MAX_CONNECTIONS),
+                PgServerConfig.DEFAULT_MAX_MESSAGE_BYTES,
+                Math.max(1, configuration.getCpuCount() / 2),
+                PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
+                PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT);
+    }
+
+    private long getRemovableSeqno() {
+        return Math.min(store.getFlushedSeqno(), protocolThread.getStatus().appliedSeqno());
+    }
+
+    private void handleDivergence(long seqno) {
+        recovery.handleDivergence("the state digest at seqno=%d differs from the majority's".formatted(seqno));
+    }
+
+    @Override
+    public BroadcastStatus getBroadcastStatus() {
+        return protocolThread.getStatus();
+    }
+
+    @Override
+    public @Nullable String describeCondition() {
+        TransferProgress transfer = recovery.getTransferProgress();
+        return logStore.getWriteFailure().orElse(transfer == null ? null : transfer.format());
+    }
+
+    @Override
+    public List<SiteStatus.HotRow> getHotRows() {
+        return engine.getHotRows(HOT_ROW_COUNT).stream()
+                .map(row -> new SiteStatus.HotRow(
+                        row.tableName(), row.keyText(), row.replayCount(), row.abortCount() + row.earlyAbortCount()))
+                .toList();
+    }
+
+    @Override
+    public SiteMeasurements collectMeasurements() {
+        return new SiteMeasurements(
+                protocolThread.getStatus(),
+                engine.getStatistics(),
+                clientListener.getStatistics(),
+                store.getStatistics(),
+                network.getTransport().getCounters(),
+                logStore.getSizeBytes());
+    }
+
+    SiteMonitor getMonitor() {
+        return monitor;
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return engine.isCurrent();
+    }
+
+    boolean isLive() {
+        return protocolThread.getStatusAge().compareTo(STUCK_PROTOCOL_TIMEOUT) < 0;
+    }
+
+    /** Hands over the sequencer role, and ends each client's session between its transactions. */
+    void drain(Duration timeout) {
+        monitor.markDraining();
+        long handoverDeadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        protocolThread.post(Broadcast::prepareShutdown);
+        clientListener.drain(timeout);
+        while (isHandoverPending(protocolThread.getStatus())) {
+            if (System.nanoTime() - handoverDeadlineNanos > 0) {
+                LOGGER.warn("No other site took over as sequencer within {} s", HANDOVER_TIMEOUT.toSeconds());
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        }
+    }
+
+    /** The site stays until the successor works, because the successor's election may need its vote. */
+    private static boolean isHandoverPending(BroadcastStatus status) {
+        return status.hasMajority()
+                && status.configuration().sites().size() > 1
+                && (status.isSequencer() || status.sequencerSiteId() == 0);
+    }
+}

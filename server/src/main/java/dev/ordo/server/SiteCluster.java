@@ -1,0 +1,125 @@
+package dev.ordo.server;
+
+import dev.ordo.broadcast.Broadcast;
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.recovery.RecoveryHost;
+import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.session.Cluster;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Passes the requests of the engine and of recovery to the protocol thread, and times this site's submissions. */
+final class SiteCluster implements Cluster, RecoveryHost {
+    private static final int TIMED_SUBMISSION_COUNT = 1 << 14;
+
+    private final int siteId;
+    private final ProtocolThread protocolThread;
+    private final PeerNetwork network;
+    private final SiteMonitor monitor;
+    private final SiteMetrics metrics;
+    private final LongConsumer divergenceHandler;
+    private final Consumer<String> restartRequester;
+    /** When the latest payloads were submitted, by their counter. */
+    private final AtomicLongArray submissionNanos = new AtomicLongArray(TIMED_SUBMISSION_COUNT);
+
+    private volatile long incarnation;
+
+    SiteCluster(
+            int siteId,
+            ProtocolThread protocolThread,
+            PeerNetwork network,
+            SiteMonitor monitor,
+            SiteMetrics metrics,
+            LongConsumer divergenceHandler,
+            Consumer<String> restartRequester) {
+        this.siteId = siteId;
+        this.protocolThread = protocolThread;
+        this.network = network;
+        this.monitor = monitor;
+        this.metrics = metrics;
+        this.divergenceHandler = divergenceHandler;
+        this.restartRequester = restartRequester;
+    }
+
+    void setIncarnation(long incarnation) {
+        this.incarnation = incarnation;
+    }
+
+    @Override
+    public void submit(byte[] payload) {
+        long nowNanos = System.nanoTime();
+        protocolThread.post(core -> submissionNanos.set(getSubmissionIndex(core.submit(payload)), nowNanos));
+    }
+
+    /** Confirms applied entries to the broadcast, and records the latency of this site's own. */
+    void handlePublished(List<Entry> entries) {
+        long lastSeqno = entries.getLast().seqno();
+        protocolThread.post(core -> core.handleApplied(lastSeqno));
+        for (Entry entry : entries) {
+            if (entry.body() instanceof Payload payload
+                    && payload.originSiteId() == siteId
+                    && payload.incarnation() == incarnation) {
+                metrics.recordCommit(System.nanoTime() - submissionNanos.get(getSubmissionIndex(payload.counter())));
+            }
+        }
+    }
+
+    private static int getSubmissionIndex(long counter) {
+        return (int) (counter % TIMED_SUBMISSION_COUNT);
+    }
+
+    @Override
+    public void endEpoch() {
+        protocolThread.post(Broadcast::endSubmissionEpoch);
+    }
+
+    @Override
+    public void sendToPeer(int peerId, byte[] message) {
+        network.sendMessage(peerId, PeerNetwork.ENGINE_TOPIC, message);
+    }
+
+    @Override
+    public List<Site> getSites() {
+        return monitor.getMembers(protocolThread.getStatus()).stream()
+                .map(member ->
+                        new Site(member.id(), member.name(), member.state().getLabel(), member.isSequencer()))
+                .toList();
+    }
+
+    @Override
+    public void reportDivergence(long seqno) {
+        divergenceHandler.accept(seqno);
+    }
+
+    @Override
+    public BroadcastStatus getBroadcastStatus() {
+        return protocolThread.getStatus();
+    }
+
+    @Override
+    public void beginStateTransfer(OrderState checkpoint) {
+        protocolThread.post(core -> core.beginStateTransfer(checkpoint));
+    }
+
+    @Override
+    public void proposeConfiguration(Configuration configuration) {
+        protocolThread.post(core -> core.proposeConfiguration(configuration));
+    }
+
+    @Override
+    public void forceConfiguration(Set<Integer> survivorSiteIds) {
+        protocolThread.post(core -> core.forceConfiguration(survivorSiteIds));
+    }
+
+    @Override
+    public void requestRestart(String reason) {
+        restartRequester.accept(reason);
+    }
+}

@@ -1,0 +1,260 @@
+package dev.ordo.server;
+
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.View;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteMeasurements;
+import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.server.status.SiteReport;
+import dev.ordo.server.status.SiteState;
+import dev.ordo.server.status.SiteStatus;
+import dev.ordo.server.status.SiteStatus.Member;
+import dev.ordo.server.status.SiteStatus.ViewChange;
+import dev.ordo.server.status.StatusJson;
+import dev.ordo.server.status.ViewDescriptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds the site's status. Its threads exchange reports with the peers and log changes of state and view, so that a
+ * stalled disk under the log file blocks neither the protocol nor the reports.
+ */
+final class SiteMonitor implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SiteMonitor.class);
+    private static final long CHANGE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** The parts of the site that the monitor reads. */
+    interface Source {
+        /** Does not block. */
+        BroadcastStatus getBroadcastStatus();
+
+        /** Returns whether the site holds a lease. Does not block. */
+        boolean isCurrent();
+
+        /** Returns the disk error or the progress of a state transfer, if any. Does not block. */
+        @Nullable
+        String describeCondition();
+
+        SiteMeasurements collectMeasurements();
+
+        List<SiteStatus.HotRow> getHotRows();
+    }
+
+    private record ReceivedReport(byte[] json, long receiptNanos) {}
+
+    private final SiteAddress localSite;
+    private final Source source;
+    private final SiteMetrics metrics;
+    private final PeerNetwork network;
+    private final SystemScheduler reportThread;
+    private final SystemScheduler loggerThread;
+    private final Map<Integer, ReceivedReport> reports = new ConcurrentHashMap<>();
+    private volatile boolean isDraining;
+    // The next two belong to the logger thread.
+    private SiteState loggedState = SiteState.STARTING;
+    private long loggedViewSeqno;
+
+    SiteMonitor(
+            SiteConfiguration configuration,
+            Source source,
+            SiteMetrics metrics,
+            PeerNetwork network,
+            SiteThreads threads) {
+        this.localSite = configuration.getLocalSite();
+        this.source = source;
+        this.metrics = metrics;
+        this.network = network;
+        reportThread = new SystemScheduler("report", threads);
+        loggerThread = new SystemScheduler("status-logger", threads);
+    }
+
+    void start() {
+        network.setTopicHandler(PeerNetwork.REPORT_TOPIC, this::storeReport);
+        reportThread.schedule(() -> sendReports(source.collectMeasurements(), System.nanoTime() - 1), 0);
+        loggerThread.schedule(this::logChanges, 0);
+    }
+
+    void markDraining() {
+        isDraining = true;
+    }
+
+    SiteStatus getStatus() {
+        BroadcastStatus status = source.getBroadcastStatus();
+        return new SiteStatus(
+                localSite.id(),
+                localSite.name(),
+                getLocalState(status),
+                status.isSequencer(),
+                status.sequencerSiteId(),
+                status.view(),
+                status.appliedSeqno(),
+                getMembers(status),
+                describeViews(status),
+                source.getHotRows());
+    }
+
+    List<Member> getMembers(BroadcastStatus status) {
+        return status.configuration().sites().stream()
+                .map(site -> describeMember(site, status))
+                .toList();
+    }
+
+    SiteState getLocalState(BroadcastStatus status) {
+        if (isDraining) {
+            return SiteState.DRAINING;
+        }
+        SiteState state = getProtocolState(status.participation(), status.isDiskStalled());
+        if (!status.hasMajority() && (state == SiteState.ACTIVE || state == SiteState.REJOINING)) {
+            return SiteState.CUT_OFF;
+        }
+        return state == SiteState.ACTIVE && !source.isCurrent() ? SiteState.CATCHING_UP : state;
+    }
+
+    private static SiteState getProtocolState(Participation participation, boolean isDiskStalled) {
+        if (isDiskStalled) {
+            return SiteState.DISK_FAILED;
+        }
+        return switch (participation) {
+            case STATE_TRANSFER -> SiteState.STATE_TRANSFER;
+            case REJOINING -> SiteState.REJOINING;
+            case ACTIVE -> SiteState.ACTIVE;
+            case REMOVED -> SiteState.REMOVED;
+        };
+    }
+
+    private Member describeMember(Configuration.Site site, BroadcastStatus status) {
+        SiteAddress address = SiteAddress.parse(site.id(), site.descriptor());
+        SiteReport report = findReport(site.id());
+        boolean isLocal = site.id() == localSite.id();
+        Optional<PeerStatus> peer = status.peers().stream()
+                .filter(candidate -> !isLocal && candidate.siteId() == site.id())
+                .findAny();
+        long appliedSeqno = isLocal
+                ? status.appliedSeqno()
+                : peer.map(PeerStatus::appliedSeqno).orElse(0L);
+        return new Member(
+                site.id(),
+                address.name(),
+                address.host() + ":" + address.clientPort(),
+                isLocal
+                        ? getLocalState(status)
+                        : peer.map(known -> getPeerState(known, report)).orElse(SiteState.UNREACHABLE),
+                site.id() == status.sequencerSiteId(),
+                site.isVoter(),
+                appliedSeqno,
+                Math.max(0, status.clusterStableSeqno() - appliedSeqno),
+                (double) peer.map(PeerStatus::roundTripNanos).orElse(0L) / 1e6,
+                peer.map(PeerStatus::relaySiteId).orElse(0),
+                report);
+    }
+
+    private static SiteState getPeerState(PeerStatus peer, @Nullable SiteReport report) {
+        if (!peer.isConnected()) {
+            return SiteState.UNREACHABLE;
+        }
+        SiteState state = getProtocolState(peer.participation(), peer.isDiskStalled());
+        return state == SiteState.ACTIVE && report != null ? report.state() : state;
+    }
+
+    private static List<ViewChange> describeViews(BroadcastStatus status) {
+        return status.recentViews().stream()
+                .map(entry -> new ViewChange(
+                        entry.seqno(),
+                        entry.view(),
+                        ViewDescriptions.describeView((View) entry.body(), status.configuration())))
+                .toList();
+    }
+
+    private void storeReport(int siteId, byte[] json) {
+        reports.put(siteId, new ReceivedReport(json, System.nanoTime()));
+    }
+
+    private @Nullable SiteReport findReport(int siteId) {
+        ReceivedReport report = reports.get(siteId);
+        if (report == null || System.nanoTime() - report.receiptNanos() > REPORT_LIFETIME_NANOS) {
+            return null;
+        }
+        try {
+            return StatusJson.decode(report.json(), SiteReport.class);
+        } catch (IOException exception) {
+            LOGGER.debug("Ignored a malformed report from site {}", siteId, exception);
+            return null;
+        }
+    }
+
+    private void sendReports(SiteMeasurements previous, long previousNanos) {
+        SiteMeasurements current = source.collectMeasurements();
+        long nowNanos = System.nanoTime();
+        metrics.setSample(current);
+        Rates rates = new Rates(previous, current, (double) (nowNanos - previousNanos) / 1e9);
+        Histogram commitMicros = metrics.takeRecentCommitMicros();
+        byte[] json = StatusJson.encode(new SiteReport(
+                getLocalState(current.broadcast()),
+                source.describeCondition(),
+                current.clients().openSessionCount(),
+                rates.computeRate(site -> site.clients().statementCount()),
+                rates.computeRate(
+                        site -> site.engine().certifiedCount() + site.engine().replayedCount()),
+                rates.computeRate(site -> site.engine().replayedCount()),
+                rates.computeRate(site -> site.engine().abortedCount()),
+                (double) commitMicros.getValueAtPercentile(50) / 1e3,
+                (double) commitMicros.getValueAtPercentile(99) / 1e3));
+        storeReport(localSite.id(), json);
+        for (PeerStatus peer : current.broadcast().peers()) {
+            network.sendMessage(peer.siteId(), PeerNetwork.REPORT_TOPIC, json);
+        }
+        reportThread.schedule(() -> sendReports(current, nowNanos), REPORT_INTERVAL_NANOS);
+    }
+
+    private record Rates(SiteMeasurements previous, SiteMeasurements current, double elapsedSeconds) {
+        double computeRate(ToLongFunction<SiteMeasurements> counter) {
+            return Math.rint((double) (counter.applyAsLong(current) - counter.applyAsLong(previous)) / elapsedSeconds);
+        }
+    }
+
+    private void logChanges() {
+        BroadcastStatus status = source.getBroadcastStatus();
+        if (!status.recentViews().isEmpty() && status.recentViews().getLast().seqno() > loggedViewSeqno) {
+            for (ViewChange change : describeViews(status)) {
+                if (change.seqno() > loggedViewSeqno) {
+                    loggedViewSeqno = change.seqno();
+                    LOGGER.info("View {} at seqno {}: {}", change.view(), change.seqno(), change.description());
+                }
+            }
+        }
+        SiteState state = getLocalState(status);
+        if (state != loggedState) {
+            LOGGER.info(
+                    "Site {} is {} (was {}) at seqno {}. {}",
+                    localSite.id(),
+                    state.getLabel(),
+                    loggedState.getLabel(),
+                    status.appliedSeqno(),
+                    Objects.requireNonNullElse(source.describeCondition(), ""));
+            loggedState = state;
+        }
+        loggerThread.schedule(this::logChanges, CHANGE_CHECK_INTERVAL_NANOS);
+    }
+
+    @Override
+    public void close() {
+        reportThread.close();
+        loggerThread.close();
+    }
+}

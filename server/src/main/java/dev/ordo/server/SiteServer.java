@@ -1,0 +1,142 @@
+package dev.ordo.server;
+
+import com.google.common.io.Closer;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.AdminServer;
+import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.server.status.SiteStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one site in this process. It holds the data directory's lock and the admin port throughout, and restarts
+ * everything else when recovery has replaced the site's state.
+ */
+public final class SiteServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SiteServer.class);
+
+    private final SiteConfiguration configuration;
+    private final DataDirectory directory;
+    private final SiteMetrics metrics = new SiteMetrics(this::getStatus);
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final SiteThreads threads = new SiteThreads(failure::complete);
+    private final Closer serverCloser = Closer.create();
+    private Closer siteCloser = Closer.create();
+    private volatile @Nullable Site site;
+    private boolean isClosed;
+
+    private SiteServer(SiteConfiguration configuration) throws IOException {
+        this.configuration = configuration;
+        configuration.getSecurityFiles().checkPermissions();
+        directory = serverCloser.register(DataDirectory.open(configuration));
+    }
+
+    /**
+     * Starts the site of {@code configuration}, and returns once its ports are open. It serves clients when its status
+     * is active.
+     */
+    public static SiteServer start(SiteConfiguration configuration) throws IOException {
+        SiteServer server = new SiteServer(configuration);
+        try {
+            server.startAdminServer();
+            server.startSite();
+        } catch (IOException | RuntimeException exception) {
+            server.close();
+            throw exception;
+        }
+        return server;
+    }
+
+    private void startAdminServer() throws IOException {
+        AdminServer adminServer = new AdminServer(
+                configuration.getAdminListenAddress(),
+                configuration.getSecurityFiles(),
+                this::getStatus,
+                this::isLive,
+                metrics.getRegistry());
+        serverCloser.register(adminServer::close);
+    }
+
+    private synchronized void startSite() throws IOException {
+        AtomicBoolean isRestartRequested = new AtomicBoolean();
+        Consumer<String> restartRequester = reason -> {
+            if (!isRestartRequested.getAndSet(true)) {
+                threads.createFactory("restart")
+                        .newThread(() -> restartSite(reason))
+                        .start();
+            }
+        };
+        siteCloser = Closer.create();
+        site = new Site(configuration, directory, metrics, threads, restartRequester, siteCloser);
+        LOGGER.info(
+                "Site {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
+                configuration.getSiteId(),
+                configuration.getClusterId(),
+                configuration.getClientListenAddress(),
+                configuration.getPeerListenAddress(),
+                configuration.getAdminListenAddress());
+    }
+
+    private synchronized void restartSite(String reason) {
+        if (isClosed) {
+            return;
+        }
+        LOGGER.info("Restarting the site: {}", reason);
+        try {
+            stopSite();
+            startSite();
+        } catch (IOException exception) {
+            failure.complete(exception);
+        }
+    }
+
+    private void stopSite() throws IOException {
+        site = null;
+        siteCloser.close();
+    }
+
+    public SiteStatus getStatus() {
+        Site current = site;
+        SiteAddress address = configuration.getLocalSite();
+        return current == null
+                ? SiteStatus.createStarting(address.id(), address.name())
+                : current.getMonitor().getStatus();
+    }
+
+    private boolean isLive() {
+        Site current = site;
+        return !failure.isDone() && (current == null || current.isLive());
+    }
+
+    /**
+     * Returns the future of the site's first failure: a broken invariant, a storage error or a JVM error. The site's
+     * memory cannot be trusted after it, so the owner ends the process; a restart recovers from the log.
+     */
+    public CompletableFuture<Throwable> getFailure() {
+        return failure;
+    }
+
+    /** Prepares {@link #close}: hands over the sequencer role, and waits up to {@code timeout} for open transactions. */
+    public synchronized void drain(Duration timeout) {
+        Site current = site;
+        if (current != null) {
+            current.drain(timeout);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        isClosed = true;
+        try (serverCloser) {
+            stopSite();
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package dev.ordo.server;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+
+/** Creates a site's threads. Any exception that escapes from one is a failure of the site. */
+final class SiteThreads {
+    private final Consumer<Throwable> failureHandler;
+
+    SiteThreads(Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+    }
+
+    void reportFailure(Throwable failure) {
+        failureHandler.accept(failure);
+    }
+
+    ThreadFactory createFactory(String name) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat("ordo-" + name)
+                .setDaemon(true)
+                .setUncaughtExceptionHandler((_, failure) -> reportFailure(failure))
+                .build();
+    }
+
+    ExecutorService createThread(String name) {
+        return Executors.newSingleThreadExecutor(createFactory(name));
+    }
+
+    /** Wraps a task for an executor that would swallow its exception. */
+    Runnable guardTask(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error failure) {
+                reportFailure(failure);
+            }
+        };
+    }
+
+    /** Stops each executor in turn, after its queued tasks. No thread is interrupted, which would close its files. */
+    static void stopExecutors(ExecutorService... executors) {
+        for (ExecutorService executor : executors) {
+            executor.shutdown();
+            Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        }
+    }
+}

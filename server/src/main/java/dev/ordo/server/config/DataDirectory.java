@@ -1,0 +1,98 @@
+package dev.ordo.server.config;
+
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Vote;
+import dev.ordo.log.CorruptionException;
+import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Exclusive access to a site's data directory: {@code identity}, {@code vote}, {@code log/} and the store. */
+public final class DataDirectory implements Closeable {
+    private final Path path;
+    private final FileChannel lockFile;
+
+    private DataDirectory(Path path, FileChannel lockFile) {
+        this.path = path;
+        this.lockFile = lockFile;
+    }
+
+    /**
+     * Locks the data directory of {@code configuration}, and creates an empty one if there is none.
+     *
+     * @throws IOException if it is in use, belongs to another site or cluster, or has an unknown format version
+     */
+    public static DataDirectory open(SiteConfiguration configuration) throws IOException {
+        Path path = configuration.getDataDirectory();
+        PrivateFiles.createDirectories(path);
+        DataDirectory directory = new DataDirectory(
+                path, FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        try {
+            directory.acquireLock();
+            directory.checkIdentity(
+                    "site %d of cluster %s".formatted(configuration.getSiteId(), configuration.getClusterId()));
+            return directory;
+        } catch (IOException exception) {
+            directory.close();
+            throw exception;
+        }
+    }
+
+    private void acquireLock() throws IOException {
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IOException("the data directory %s is in use by another process".formatted(path));
+            }
+        } catch (OverlappingFileLockException exception) {
+            throw new IOException("the data directory %s is in use by this process".formatted(path), exception);
+        }
+    }
+
+    private void checkIdentity(String expectedIdentity) throws IOException {
+        Path file = path.resolve("identity");
+        try {
+            String identity = new String(StateFile.read(file).bytes(), StandardCharsets.UTF_8);
+            if (!identity.equals(expectedIdentity)) {
+                throw new IOException("the data directory %s belongs to %s, but the configuration is for %s"
+                        .formatted(path, identity, expectedIdentity));
+            }
+        } catch (CorruptionException _) {
+            // The disk is new or damaged. Without its vote, the site does not vote before it has rejoined.
+            Files.deleteIfExists(getVoteFile());
+            StateFile.writePortable(file, expectedIdentity.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /**
+     * Makes this the directory of a founding site, whose store holds {@code foundingState}. It may be copied to another
+     * machine until the site first starts.
+     */
+    public void createFoundingLog(OrderState foundingState) throws IOException {
+        SegmentedLog.createPortable(getLogDirectory(), foundingState.encode());
+        StateFile.writePortable(getVoteFile(), Vote.FOUNDING.encode());
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public Path getVoteFile() {
+        return path.resolve("vote");
+    }
+
+    public Path getLogDirectory() {
+        return path.resolve("log");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.ordo.server.status;
+
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.pgwire.PgServerStatistics;
+import dev.ordo.session.EngineStatistics;
+import dev.ordo.storage.StoreStatistics;
+import dev.ordo.transport.TransportCounters;
+
+/** The counters and gauges of a site's components at one moment. */
+public record SiteMeasurements(
+        BroadcastStatus broadcast,
+        EngineStatistics engine,
+        PgServerStatistics clients,
+        StoreStatistics store,
+        TransportCounters transport,
+        long logBytes) {}

@@ -1,0 +1,271 @@
+package dev.ordo.server.status;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+
+/** A site's Prometheus metrics. The components keep plain counters, which are exported from their latest sample. */
+public final class SiteMetrics {
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Supplier<SiteStatus> status;
+    private final Recorder recentCommitMicros = new Recorder(2);
+    private final Histogram commitDuration = Histogram.builder()
+            .name("ordo_commit_duration_seconds")
+            .help("From the submission of one of this site's batches to its publication here")
+            .classicOnly()
+            .classicUpperBounds(.002, .005, .01, .025, .05, .075, .1, .115, .13, .15, .175, .2, .3, .5, 1, 3)
+            .withoutExemplars()
+            .register(registry);
+    private final Histogram logSyncDuration = Histogram.builder()
+            .name("ordo_log_sync_duration_seconds")
+            .help("Writing a group of log entries, fsync included")
+            .classicOnly()
+            .classicExponentialUpperBounds(.00025, 2, 14)
+            .withoutExemplars()
+            .register(registry);
+    private volatile @Nullable SiteMeasurements sample;
+
+    public SiteMetrics(Supplier<SiteStatus> status) {
+        this.status = status;
+        registerClusterMetrics();
+        registerTransactionMetrics();
+        registerResourceMetrics();
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+    }
+
+    public PrometheusRegistry getRegistry() {
+        return registry;
+    }
+
+    public void setSample(SiteMeasurements measurements) {
+        sample = measurements;
+    }
+
+    public void recordCommit(long durationNanos) {
+        commitDuration.observe((double) durationNanos / NANOS_PER_SECOND);
+        recentCommitMicros.recordValue(Math.max(0, durationNanos / 1_000));
+    }
+
+    public void recordLogSync(long durationNanos) {
+        logSyncDuration.observe((double) durationNanos / NANOS_PER_SECOND);
+    }
+
+    /** Returns the commit durations since the last call, in microseconds. */
+    public org.HdrHistogram.Histogram takeRecentCommitMicros() {
+        return recentCommitMicros.getIntervalHistogram();
+    }
+
+    private void registerClusterMetrics() {
+        GaugeWithCallback.builder()
+                .name("ordo_site_state")
+                .help("1 for the state of each site, as this site sees it")
+                .labelNames("site", "state")
+                .callback(callback -> status.get()
+                        .sites()
+                        .forEach(site ->
+                                callback.call(1, site.name(), site.state().getLabel())))
+                .register(registry);
+        addMemberGauge("ordo_site_lag_entries", "Entries behind the most advanced site", site -> (double) site.lag());
+        addMemberGauge(
+                "ordo_site_round_trip_seconds", "The round trip to a site", site -> site.roundTripMillis() / 1e3);
+        addGauge("ordo_ready", "1 if this site is active", _ -> status.get().state() == SiteState.ACTIVE ? 1 : 0);
+        addGauge(
+                "ordo_is_sequencer",
+                "1 at the sequencer",
+                site -> site.broadcast().isSequencer() ? 1 : 0);
+        addGauge("ordo_view", "The view number", site -> site.broadcast().view());
+        addGauge(
+                "ordo_stable_seqno",
+                "The last entry known to be stable",
+                site -> site.broadcast().stableSeqno());
+        addGauge(
+                "ordo_applied_seqno",
+                "The last applied entry",
+                site -> site.engine().appliedSeqno());
+        addCounter(
+                "ordo_view_changes",
+                "View changes",
+                site -> site.broadcast().counters().viewChangeCount());
+        addCounter(
+                "ordo_repaired_entries",
+                "Entries received from another site's log",
+                site -> site.broadcast().counters().repairedEntryCount());
+        addCounter(
+                "ordo_requested_payloads",
+                "Payloads requested because their seqno arrived first",
+                site -> site.broadcast().counters().requestedPayloadCount());
+    }
+
+    private void registerTransactionMetrics() {
+        addCounter(
+                "ordo_transactions_certified",
+                "Certified, of all sites",
+                site -> site.engine().certifiedCount());
+        addCounter(
+                "ordo_transactions_replayed",
+                "Committed by replay, of all sites",
+                site -> site.engine().replayedCount());
+        addCounter(
+                "ordo_transactions_aborted",
+                "Aborted at delivery, of all sites",
+                site -> site.engine().abortedCount());
+        addCounter(
+                "ordo_early_aborts",
+                "40001 before broadcast",
+                site -> site.engine().earlyAbortCount());
+        addCounter(
+                "ordo_overload_refusals",
+                "Updates refused with 53000",
+                site -> site.engine().overloadRefusalCount());
+        addCounter(
+                "ordo_cut_off_refusals",
+                "Refusals with 25006 or 57P03",
+                site -> site.engine().cutOffRefusalCount());
+        addCounter(
+                "ordo_unknown_outcomes",
+                "Commits answered with 40003",
+                site -> site.engine().unknownOutcomeCount());
+        addCounter(
+                "ordo_attachment_waits",
+                "Commits that waited for another site where their client is attached",
+                site -> site.engine().attachmentWaitCount());
+        addCounter(
+                "ordo_attachment_wait_seconds",
+                "The duration of those waits",
+                site -> (double) site.engine().attachmentWaitNanos() / NANOS_PER_SECOND);
+        addGauge(
+                "ordo_transactions_in_flight",
+                "Submitted, without an outcome",
+                site -> site.engine().inFlightCount());
+        addGauge(
+                "ordo_client_sessions",
+                "Open client sessions",
+                site -> site.clients().openSessionCount());
+        addCounter(
+                "ordo_statements", "Executed statements", site -> site.clients().statementCount());
+        addCounter(
+                "ordo_worker_statements",
+                "Statements run on a worker",
+                site -> site.clients().workerStatementCount());
+        addCounter(
+                "ordo_client_errors", "Error responses", site -> site.clients().errorCount());
+        addCounter(
+                "ordo_client_refusals",
+                "Refused client connections",
+                site -> site.clients().refusedConnectionCount());
+        addCounter(
+                "ordo_authentication_failures",
+                "Wrong users or passwords",
+                site -> site.clients().authenticationFailureCount());
+    }
+
+    private void registerResourceMetrics() {
+        addGauge("ordo_log_bytes", "The retained log", SiteMeasurements::logBytes);
+        addGauge(
+                "ordo_store_disk_bytes",
+                "The live table files",
+                site -> site.store().diskBytes());
+        addGauge(
+                "ordo_store_overlay_bytes",
+                "Rows not yet in RocksDB",
+                site -> site.store().overlayBytes());
+        addGauge(
+                "ordo_store_native_bytes",
+                "RocksDB's memory",
+                site -> site.store().nativeMemoryBytes());
+        addGauge(
+                "ordo_store_pending_compaction_bytes",
+                "Compaction debt",
+                site -> site.store().pendingCompactionBytes());
+        addGauge(
+                "ordo_store_write_pressure",
+                "Updates are refused at 1",
+                site -> site.store().writePressure());
+        addCounter(
+                "ordo_peer_sent_bytes",
+                "Protocol messages, before TLS",
+                site -> site.transport().getSentBytes());
+        addCounter(
+                "ordo_peer_received_bytes",
+                "Protocol messages, after TLS",
+                site -> site.transport().getReceivedBytes());
+        addCounter(
+                "ordo_peer_flushes",
+                "Writes to TCP connections",
+                site -> site.transport().getFlushCount());
+        addCounter(
+                "ordo_peer_sent_datagrams",
+                "Sent datagrams",
+                site -> site.transport().getSentDatagramCount());
+        addCounter(
+                "ordo_peer_missing_datagrams",
+                "Lost or overtaken datagrams from peers",
+                site -> site.transport().getMissingDatagramCount());
+        addCounter(
+                "ordo_peer_restored_datagrams",
+                "Missing datagrams restored from parity",
+                site -> site.transport().getRestoredDatagramCount());
+        addCounter(
+                "ordo_peer_dropped_messages",
+                "Messages for a connection that was down or full",
+                site -> site.transport().getDroppedMessageCount());
+        addCounter(
+                "ordo_peer_connections",
+                "Established peer connections",
+                site -> site.transport().getConnectionCount());
+        addCounter(
+                "ordo_peer_refusals",
+                "Incoming peer connections that failed the preamble or TLS",
+                site -> site.transport().getRefusedConnectionCount());
+    }
+
+    private void addMemberGauge(String name, String help, ToDoubleFunction<SiteStatus.Member> value) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .labelNames("site")
+                .callback(callback ->
+                        status.get().sites().forEach(site -> callback.call(value.applyAsDouble(site), site.name())))
+                .register(registry);
+    }
+
+    private void addGauge(String name, String help, Extractor value) {
+        GaugeWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(callback -> exportValue(value, callback::call))
+                .register(registry);
+    }
+
+    private void addCounter(String name, String help, Extractor value) {
+        CounterWithCallback.builder()
+                .name(name)
+                .help(help)
+                .callback(callback -> exportValue(value, callback::call))
+                .register(registry);
+    }
+
+    private void exportValue(Extractor value, DoubleConsumer target) {
+        SiteMeasurements measurements = sample;
+        if (measurements != null) {
+            target.accept(value.extractValue(measurements).doubleValue());
+        }
+    }
+
+    private interface Extractor {
+        Number extractValue(SiteMeasurements measurements);
+    }
+}

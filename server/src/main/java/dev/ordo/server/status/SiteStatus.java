@@ -1,0 +1,55 @@
+package dev.ordo.server.status;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code /status}: one site, and the cluster as that site sees it.
+ *
+ * @param sequencerId 0 if no working sequencer is known
+ * @param recentViews oldest first
+ */
+public record SiteStatus(
+        int id,
+        String name,
+        SiteState state,
+        @JsonProperty("is_sequencer") boolean isSequencer,
+        int sequencerId,
+        long view,
+        long appliedSeqno,
+        List<Member> sites,
+        List<ViewChange> recentViews,
+        List<HotRow> hotRows) {
+    /**
+     * A site of the configuration.
+     *
+     * @param lag how many entries its last reported applied seqno is behind the most advanced site's
+     * @param roundTripMillis from the reporting site; 0 for that site itself, or if unknown
+     * @param relayId the site that forwards messages to it because the direct link is down, or 0
+     * @param report its own latest report, or null if that is more than a few seconds old
+     */
+    public record Member(
+            int id,
+            String name,
+            String address,
+            SiteState state,
+            @JsonProperty("is_sequencer") boolean isSequencer,
+            @JsonProperty("is_voter") boolean isVoter,
+            long appliedSeqno,
+            long lag,
+            double roundTripMillis,
+            int relayId,
+            @Nullable SiteReport report) {}
+
+    /** A view entry of the order, and the explanation that the log gives for it. */
+    public record ViewChange(long seqno, long view, String description) {}
+
+    /** A row with many conflicts. */
+    public record HotRow(String table, String key, long replayCount, long abortCount) {}
+
+    /** Returns the status of a site that has not opened its files yet. */
+    public static SiteStatus createStarting(int id, String name) {
+        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, List.of(), List.of(), List.of());
+    }
+}

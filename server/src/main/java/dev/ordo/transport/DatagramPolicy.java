@@ -1,0 +1,81 @@
+package dev.ordo.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides, from the receiver's feedback, whether messages to one peer travel as datagrams and with parity.
+ *
+ * <p>Datagrams have no congestion control. They are used only up to a fixed rate, and only while nearly all of them
+ * arrive. Everything else takes TCP, so a blocked, congested or overloaded path behaves as it would without them.
+ */
+final class DatagramPolicy {
+    static final long FEEDBACK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** Shorter than the failure detector's timeout, so that heartbeats change to TCP in time. */
+    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long MIN_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(64);
+    private static final long PARITY_DURATION_NANOS = TimeUnit.MINUTES.toNanos(5);
+    private static final int LOSS_SAMPLE_PACKETS = 256;
+    private static final int MAX_LOSSES_PER_SAMPLE = 12;
+    private static final long MAX_BYTES_PER_SECOND = 2_500_000;
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private long progressDeadlineNanos;
+    private long resumptionNanos;
+    private long suspensionNanos = MIN_SUSPENSION_NANOS;
+    private long parityDeadlineNanos;
+    /** When the bytes that were admitted so far will have been paid for, at the maximum rate. */
+    private long budgetNanos;
+
+    private long highestPacketNumber = -1;
+    private long sampleStartPacketNumber = -1;
+    private long sampleStartLossCount;
+
+    DatagramPolicy(long nowNanos) {
+        progressDeadlineNanos = nowNanos;
+        resumptionNanos = nowNanos;
+        parityDeadlineNanos = nowNanos;
+        budgetNanos = nowNanos;
+    }
+
+    /** Handles the receiver's totals: the highest packet number that it saw, and how many below that it lacks. */
+    void handleFeedback(long packetNumber, long lossCount, long nowNanos) {
+        if (packetNumber <= highestPacketNumber) {
+            return;
+        }
+        highestPacketNumber = packetNumber;
+        progressDeadlineNanos = nowNanos + PROGRESS_TIMEOUT_NANOS;
+        long sampleLossCount = lossCount - sampleStartLossCount;
+        if (sampleLossCount > 0) {
+            parityDeadlineNanos = nowNanos + PARITY_DURATION_NANOS;
+        }
+        if (sampleLossCount > MAX_LOSSES_PER_SAMPLE && nowNanos - resumptionNanos >= 0) {
+            boolean isRepeated = nowNanos - resumptionNanos < MIN_SUSPENSION_NANOS;
+            suspensionNanos = isRepeated ? Math.min(2 * suspensionNanos, MAX_SUSPENSION_NANOS) : MIN_SUSPENSION_NANOS;
+            resumptionNanos = nowNanos + suspensionNanos;
+        }
+        if (nowNanos - resumptionNanos < 0 || packetNumber - sampleStartPacketNumber >= LOSS_SAMPLE_PACKETS) {
+            sampleStartPacketNumber = packetNumber;
+            sampleStartLossCount = lossCount;
+        }
+    }
+
+    /** Returns whether a message of {@code byteCount} bytes may be sent in datagrams, and charges for it if so. */
+    boolean admitMessage(int byteCount, long nowNanos) {
+        if (nowNanos - progressDeadlineNanos >= 0 || nowNanos - resumptionNanos < 0) {
+            return false;
+        }
+        long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / MAX_BYTES_PER_SECOND;
+        if (debtNanos > MAX_BURST_NANOS) {
+            return false;
+        }
+        budgetNanos = nowNanos + debtNanos;
+        return true;
+    }
+
+    /** Returns whether the path has lost a packet lately. A path without loss is spared the parity's bandwidth. */
+    boolean needsParity(long nowNanos) {
+        return nowNanos - parityDeadlineNanos < 0;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.ordo.server;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteState;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A cluster whose sites run in the test's process, on free loopback ports. */
+public final class TestSites implements AutoCloseable {
+    public static final String PASSWORD = "test password";
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
+    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped site. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 40) * 300);
+
+    private final List<SiteConfiguration> configurations;
+    private final Map<Integer, SiteServer> servers = new HashMap<>();
+
+    /** Creates the files of the sites 1 to {@code siteCount}, and starts none. */
+    public TestSites(Path directory, int siteCount, Map<String, String> settings) throws IOException {
+        Map<String, String> allSettings = new HashMap<>(Map.of(
+                "memory.budget", "512MB", "cpu.count", "2", "log.retention", "8MB", "engine.replay_oracle", "true"));
+        allSettings.putAll(settings);
+        List<ClusterInitializer.Site> sites = new ArrayList<>();
+        for (int id = 1; id <= siteCount; id++) {
+            SiteAddress address =
+                    new SiteAddress(id, "site" + id, "127.0.0.1", findFreePort(), findFreePort(), findFreePort());
+            sites.add(new ClusterInitializer.Site(address, directory.resolve("site-" + id)));
+        }
+        configurations =
+                ClusterInitializer.initializeCluster(sites, directory.resolve("authority"), PASSWORD, allSettings);
+    }
+
+    public static int findFreePort() {
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException _) {
+                // The port is in use.
+            }
+        }
+    }
+
+    public SiteConfiguration getConfiguration(int siteId) {
+        return configurations.get(siteId - 1);
+    }
+
+    public SiteServer getServer(int siteId) {
+        return servers.get(siteId);
+    }
+
+    public void startSite(int siteId) throws IOException {
+        servers.put(siteId, SiteServer.start(getConfiguration(siteId)));
+    }
+
+    /** Starts the stopped sites, and waits until all are active. */
+    public void startAll() throws IOException {
+        for (int id = 1; id <= configurations.size(); id++) {
+            if (!servers.containsKey(id)) {
+                startSite(id);
+            }
+        }
+        servers.keySet().forEach(id -> waitForState(id, SiteState.ACTIVE));
+    }
+
+    public void waitForState(int siteId, SiteState state) {
+        await().atMost(TIMEOUT)
+                .failFast(() -> servers.values().forEach(TestSites::checkNoFailure))
+                .until(() -> getServer(siteId).getStatus().state(), state::equals);
+    }
+
+    public void stopSite(int siteId) throws IOException {
+        try (SiteServer server = servers.remove(siteId)) {
+            checkNoFailure(server);
+        }
+    }
+
+    public Connection connect(int siteId) throws SQLException {
+        int port = getConfiguration(siteId).getLocalSite().clientPort();
+        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/ordo".formatted(port), "ordo", PASSWORD);
+    }
+
+    private static void checkNoFailure(SiteServer server) {
+        if (server.getFailure().isDone()) {
+            throw new AssertionError("a site failed", server.getFailure().join());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (SiteServer server : servers.values()) {
+            server.close();
+        }
+        servers.values().forEach(TestSites::checkNoFailure);
+    }
+}

@@ -1,0 +1,127 @@
+package dev.ordo.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class DatagramLinkTest {
+    private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+
+    @Test
+    void restoresOneLossPerGroupDespiteDuplicatesAndReordering() {
+        Random random = new Random(1);
+        List<ByteBuffer> sent = new ArrayList<>();
+        List<ByteBuffer> received = new ArrayList<>();
+        List<byte[]> group = new ArrayList<>();
+        FragmentDecoder decoder = new FragmentDecoder(received::add);
+        FragmentEncoder encoder = new FragmentEncoder(body -> {
+            if (body[0] == FragmentEncoder.FRAGMENT) {
+                group.add(body);
+                return;
+            }
+            byte[] lostFragment = group.remove(random.nextInt(group.size()));
+            group.addAll(List.copyOf(group));
+            Collections.shuffle(group, random);
+            group.forEach(decoder::handleFragment);
+            group.clear();
+            assertThat(decoder.handleParity(body)).isTrue();
+            if (random.nextBoolean()) {
+                decoder.handleFragment(lostFragment);
+            }
+        });
+        for (int index = 0; index < 2_000; index++) {
+            byte[] batch = new byte[1 + random.nextInt(index % 20 == 0 ? FragmentEncoder.MAX_BATCH_BYTES : 3_000)];
+            random.nextBytes(batch);
+            sent.add(ByteBuffer.wrap(batch));
+            encoder.encodeBatch(batch, batch.length, true, index * 2L * MILLISECOND);
+            encoder.emitOverdueParity(index * 2L * MILLISECOND);
+        }
+        encoder.emitOverdueParity(Long.MAX_VALUE);
+        assertThat(received.stream().sorted().toList())
+                .isEqualTo(sent.stream().sorted().toList());
+    }
+
+    @Test
+    void twoLossesInOneGroupYieldNoWrongBatch() {
+        List<byte[]> bodies = new ArrayList<>();
+        FragmentEncoder encoder = new FragmentEncoder(bodies::add);
+        for (byte value = 0; value < 3; value++) {
+            encoder.encodeBatch(new byte[] {value}, 1, true, 0);
+        }
+        encoder.emitOverdueParity(Long.MAX_VALUE);
+        List<ByteBuffer> received = new ArrayList<>();
+        FragmentDecoder decoder = new FragmentDecoder(received::add);
+        decoder.handleFragment(bodies.get(1));
+        assertThat(decoder.handleParity(bodies.getLast())).isFalse();
+        assertThat(received).containsExactly(ByteBuffer.wrap(new byte[] {1}));
+    }
+
+    @Test
+    void ignoresModifiedForeignAndReplayedDatagrams() {
+        byte[] secret = DatagramPort.generateSecret();
+        List<byte[]> messages = new ArrayList<>();
+        DatagramLink link = new DatagramLink(
+                1,
+                2,
+                DatagramPort.generateSecret(),
+                null,
+                (_, _) -> {},
+                (_, _, message) -> messages.add(message),
+                new TransportCounters());
+        link.setReceiveSecret(secret);
+        List<byte[]> bodies = new ArrayList<>();
+        new FragmentEncoder(bodies::add).encodeBatch(new byte[] {0, 2, 9, 42, 43}, 5, false, 0);
+        long packetNumber = 5L << 24;
+        byte[] datagram = new DatagramCipher(secret).encryptBody(2, packetNumber, bodies.getFirst());
+        InetSocketAddress source = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+
+        for (int bit = Byte.SIZE; bit < datagram.length * Byte.SIZE; bit++) {
+            byte[] modified = datagram.clone();
+            modified[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            link.handleDatagram(modified, source);
+        }
+        DatagramCipher foreignCipher = new DatagramCipher(DatagramPort.generateSecret());
+        link.handleDatagram(foreignCipher.encryptBody(2, packetNumber, bodies.getFirst()), source);
+        assertThat(messages).isEmpty();
+
+        link.handleDatagram(datagram, source);
+        link.handleDatagram(datagram, source);
+        assertThat(messages).containsExactly(new byte[] {42, 43});
+    }
+
+    @Test
+    void policyUsesDatagramsOnlyWhileTheyArrive() {
+        DatagramPolicy policy = new DatagramPolicy(0);
+        assertThat(policy.admitMessage(100, 0)).as("before any feedback").isFalse();
+        policy.handleFeedback(10, 0, 0);
+        assertThat(policy.admitMessage(100, MILLISECOND)).isTrue();
+        assertThat(policy.needsParity(MILLISECOND)).isFalse();
+        assertThat(policy.admitMessage(40_000, MILLISECOND)).isTrue();
+        assertThat(policy.admitMessage(40_000, MILLISECOND))
+                .as("above the rate")
+                .isFalse();
+
+        policy.handleFeedback(10, 0, 100 * MILLISECOND);
+        assertThat(policy.admitMessage(100, 200 * MILLISECOND))
+                .as("without progress")
+                .isFalse();
+        policy.handleFeedback(100, 1, 200 * MILLISECOND);
+        assertThat(policy.admitMessage(100, 200 * MILLISECOND)).isTrue();
+        assertThat(policy.needsParity(200 * MILLISECOND)).isTrue();
+
+        policy.handleFeedback(200, 50, 240 * MILLISECOND);
+        assertThat(policy.admitMessage(100, 240 * MILLISECOND))
+                .as("under heavy loss")
+                .isFalse();
+        policy.handleFeedback(300, 50, 5_000 * MILLISECOND);
+        assertThat(policy.admitMessage(100, 5_000 * MILLISECOND)).isTrue();
+    }
+}
