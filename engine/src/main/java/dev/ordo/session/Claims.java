@@ -2,6 +2,8 @@ package dev.ordo.session;
 
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.sql.KeyValueTransaction.ClaimResult;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.statemachine.Hashes;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
@@ -162,6 +164,6 @@ final class Claims {
     }
 
     private static int getTableId(byte[] key) {
-        return key.length < 2 ? 0 : key[0] << 8 | key[1];
+        return TableLayout.readStorageId(new ByteReader(key));
     }
 }

@@ -283,6 +283,7 @@ public final class Engine implements AutoCloseable {
         site.attachments.tick(nowNanos);
         site.admission.tick(nowNanos);
         site.claims.tick(nowNanos);
+        site.schemaChanges.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }
 }

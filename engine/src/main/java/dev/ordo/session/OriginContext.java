@@ -13,7 +13,6 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.Replayer;
-import dev.ordo.statemachine.TransactionLocks;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayDeque;
@@ -22,7 +21,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the nondeterministic inputs of a transaction's first execution, and captures them for replay. */
@@ -299,9 +297,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
-        if (TransactionLocks.isLockFunction(name)) {
-            return TransactionLocks.acquire(name, arguments, Objects.requireNonNull(transaction));
-        }
+
         isReplayable = false;
         // Even a function that never blocks runs on a worker, where its side effect is not repeated.
         requireWorker();

@@ -5,10 +5,10 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
+import dev.ordo.statemachine.Hashes;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.RequestTable;
-import dev.ordo.statemachine.TransactionLocks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +62,12 @@ final class SiteFunctions {
                 Types.TEXT,
                 (arguments, connection) -> connection.client.changeSetting(
                         (String) arguments[0], (String) arguments[1], (Boolean) arguments[2]));
+        add(
+                "version",
+                List.of(),
+                Types.TEXT,
+                (_, connection) -> "PostgreSQL " + connection.client.findSetting("server_version"));
+        add("session_user", List.of(), Types.NAME, (_, connection) -> connection.client.getUserName());
         add("pg_backend_pid", List.of(), Types.INT4, (_, connection) -> (long) connection.client.getProcessId());
         add("pg_is_in_recovery", List.of(), Types.BOOL, (_, connection) -> !connection.site.lease.isCurrent());
         add("pg_sleep", List.of(Types.FLOAT8), Types.VOID, (arguments, connection) -> {
@@ -75,11 +81,8 @@ final class SiteFunctions {
     }
 
     private void addLockFunctions(List<SqlType> argumentTypes) {
-        // The execution contexts implement these two, because they are replayed.
-        signatures.add(new SiteObjects.Function(TransactionLocks.LOCK_FUNCTION, argumentTypes, Types.VOID, false));
-        signatures.add(new SiteObjects.Function(TransactionLocks.TRY_LOCK_FUNCTION, argumentTypes, Types.BOOL, false));
         add("pg_advisory_lock", argumentTypes, Types.VOID, (arguments, connection) -> {
-            while (!connection.getSessionLocks().tryAcquire(TransactionLocks.getLockId(arguments))) {
+            while (!connection.getSessionLocks().tryAcquire(getLockId(arguments))) {
                 sleep(LOCK_RETRY_SECONDS, connection);
             }
             return VOID;
@@ -88,13 +91,12 @@ final class SiteFunctions {
                 "pg_try_advisory_lock",
                 argumentTypes,
                 Types.BOOL,
-                (arguments, connection) ->
-                        connection.getSessionLocks().tryAcquire(TransactionLocks.getLockId(arguments)));
+                (arguments, connection) -> connection.getSessionLocks().tryAcquire(getLockId(arguments)));
         add(
                 "pg_advisory_unlock",
                 argumentTypes,
                 Types.BOOL,
-                (arguments, connection) -> connection.getSessionLocks().release(TransactionLocks.getLockId(arguments)));
+                (arguments, connection) -> connection.getSessionLocks().release(getLockId(arguments)));
     }
 
     private void addClusterFunctions() {
@@ -141,6 +143,12 @@ final class SiteFunctions {
         }
         apply(new Message.SetRequestRetention(seconds), connection);
         return VOID;
+    }
+
+    /** Returns the lock that the arguments of an advisory lock function name: one bigint or two integers. */
+    private static long getLockId(Object[] arguments) {
+        long first = (Long) arguments[0];
+        return arguments.length == 1 ? first : Hashes.chain(first, (Long) arguments[1]);
     }
 
     private static Outcome apply(Message message, Connection connection) {

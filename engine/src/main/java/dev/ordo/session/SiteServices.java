@@ -10,11 +10,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StateMachine;
-import dev.ordo.statemachine.SystemKeys;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -44,6 +42,7 @@ final class SiteServices {
     final SequenceBlocks sequences;
     final SeqnoWaiters seqnoWaiters;
     final Committer committer;
+    final SchemaChangeExpiry schemaChanges;
 
     private final RandomGenerator random;
 
@@ -73,6 +72,7 @@ final class SiteServices {
         sequences = new SequenceBlocks(scheduler, submitter);
         seqnoWaiters = new SeqnoWaiters(store, scheduler);
         committer = new Committer(this);
+        schemaChanges = new SchemaChangeExpiry(this);
     }
 
     /** Returns random bits. Thread-safe. */
@@ -102,9 +102,6 @@ final class SiteServices {
     KeyDescription describeKey(byte[] key) {
         if (CatalogKeys.isVersionKey(key)) {
             return new KeyDescription("pg_catalog", "(schema version)");
-        }
-        if (key.length == 0 || key[0] == SystemKeys.SYSTEM_PREFIX) {
-            return new KeyDescription("advisory lock", HexFormat.of().formatHex(key));
         }
         OriginContext context = new OriginContext(new Connection(this, SystemClient.INSTANCE));
         return readLatest(ReadMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));

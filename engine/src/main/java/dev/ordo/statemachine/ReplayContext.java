@@ -2,7 +2,6 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -21,7 +20,6 @@ final class ReplayContext implements ExecutionContext {
         }
     }
 
-    private final KeyValueTransaction transaction;
     private final long transactionTimestamp;
     private StatementDefinition.@Nullable Fields definition;
     private long[] capturedValues = {};
@@ -33,8 +31,8 @@ final class ReplayContext implements ExecutionContext {
     private long chargedRowCount;
     private long chargedWork;
 
-    ReplayContext(KeyValueTransaction transaction, long transactionTimestamp) {
-        this.transaction = transaction;
+    ReplayContext(long transactionTimestamp) {
+
         this.transactionTimestamp = transactionTimestamp;
     }
 
@@ -156,9 +154,6 @@ final class ReplayContext implements ExecutionContext {
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
-        if (!TransactionLocks.isLockFunction(name)) {
-            throw new Abort("replay cannot call " + name);
-        }
-        return TransactionLocks.acquire(name, arguments, transaction);
+        throw new Abort("replay cannot call " + name);
     }
 }

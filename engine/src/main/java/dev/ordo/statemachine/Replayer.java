@@ -50,7 +50,7 @@ public final class Replayer {
      * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
      */
     public Result replay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, ReadMode mode) {
-        Execution execution = new Execution(commit, state, mode);
+        Execution execution = new Execution(commit, new ReplayTransaction(state, mode));
         try {
             Outcome outcome = execution.replaySteps(changedReads);
             return new Result(outcome, execution.transaction.getWrites(0, execution.transaction.getWriteCount()));
@@ -70,7 +70,7 @@ public final class Replayer {
 
     /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
     void verify(Message.Commit commit, StoreReader state) {
-        Execution execution = new Execution(commit, state, ReadMode.BLOCKING);
+        Execution execution = new Execution(commit, new BufferedTransaction(state, ReadMode.BLOCKING));
         for (Step step : commit.steps()) {
             Invocation invocation = step.invocation();
             StatementDefinition definition = invocation == null ? null : findDefinition(invocation);
@@ -80,7 +80,7 @@ public final class Replayer {
             }
             String text = definition.getFields().text();
             int firstWriteIndex = execution.transaction.getWriteCount();
-            execution.context = new ReplayContext(execution.transaction, commit.timestamp());
+            execution.context = new ReplayContext(commit.timestamp());
             try {
                 execution.executeStep(invocation);
             } catch (ReplayContext.Abort | SqlException e) {
@@ -123,7 +123,7 @@ public final class Replayer {
     /** The state of one replay. */
     private final class Execution {
         final Message.Commit commit;
-        final ReplayTransaction transaction;
+        final BufferedTransaction transaction;
         ReplayContext context;
 
         /** The keys that the steps executed again wrote, in their first execution or now. */
@@ -132,10 +132,10 @@ public final class Replayer {
         /** The key of the read that caused the current step's execution. */
         byte @Nullable [] conflictKey;
 
-        Execution(Message.Commit commit, StoreReader state, ReadMode mode) {
+        Execution(Message.Commit commit, BufferedTransaction transaction) {
             this.commit = commit;
-            this.transaction = new ReplayTransaction(state, mode);
-            this.context = new ReplayContext(transaction, commit.timestamp());
+            this.transaction = transaction;
+            this.context = new ReplayContext(commit.timestamp());
         }
 
         Outcome replaySteps(@Nullable Read[] changedReads) {

@@ -3,12 +3,8 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.codec.ByteWriter;
 
 /** The layout of the state machine's own keys: a zero byte, a letter for the kind of row, and its identity. */
-public final class SystemKeys {
-    /** The first byte of the keys defined here. */
-    public static final byte SYSTEM_PREFIX = 0;
-
-    /** The first byte of the SQL catalog's keys. Table and index data follows it. */
-    public static final byte CATALOG_PREFIX = 1;
+final class SystemKeys {
+    private static final byte SYSTEM_PREFIX = 0;
 
     static final char ATTACHMENT = 'A';
     static final char CHUNK = 'C';
@@ -18,11 +14,6 @@ public final class SystemKeys {
 
     static final byte[] ORDER_STATE = begin('O').toByteArray();
     static final byte[] CLUSTER_RECORD = begin('V').toByteArray();
-
-    private static final char TRANSACTION_LOCK = 'X';
-
-    /** Transaction-level advisory locks share this many rows, which bounds their storage. */
-    private static final int TRANSACTION_LOCK_ROW_COUNT = 1 << 20;
 
     private SystemKeys() {}
 
@@ -34,12 +25,5 @@ public final class SystemKeys {
     /** Returns the exclusive end of all keys of the given kind. */
     static byte[] getEnd(char kind) {
         return begin((char) (kind + 1)).toByteArray();
-    }
-
-    /** Returns the row that a transaction reads and writes to take the advisory lock lockId. */
-    static byte[] getTransactionLockKey(long lockId) {
-        return begin(TRANSACTION_LOCK)
-                .writeInt((int) Hashes.mix(lockId) & (TRANSACTION_LOCK_ROW_COUNT - 1))
-                .toByteArray();
     }
 }

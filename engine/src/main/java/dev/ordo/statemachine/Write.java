@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.StoreWriter;
@@ -28,7 +29,7 @@ public record Write(byte[] key, byte @Nullable [] value, byte @Nullable [] end) 
 
     /** Returns whether this write changes the catalog or deletes a range. Such a write is never replayed. */
     public boolean isStructural() {
-        return end != null || key[0] == SystemKeys.CATALOG_PREFIX;
+        return end != null || CatalogKeys.isVersionKey(key);
     }
 
     /** Returns the size of the key and the value. */

@@ -1,0 +1,220 @@
+package dev.ordo.session;
+
+import static dev.ordo.session.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.RequestTable;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Promises P3 to P5, and request ids. */
+class ClientGuaranteesTest {
+    private static final String READ = "SELECT value FROM counters";
+    private static final String INCREMENT = "UPDATE counters SET value = value + 1";
+    private static final Duration BOUND = Duration.ofSeconds(3);
+
+    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final TestClient writer = cluster.connect(1, "writer");
+    private final TestClient reader = cluster.connect(2, "reader");
+
+    @BeforeEach
+    void createCounter() {
+        writer.run("CREATE TABLE counters (id int PRIMARY KEY, value int)");
+        writer.run("INSERT INTO counters VALUES (1, 0)");
+        reader.run(READ);
+    }
+
+    private Duration measure(Runnable action) {
+        long startNanos = cluster.getNanoTime();
+        action.run();
+        return Duration.ofNanos(cluster.getNanoTime() - startNanos);
+    }
+
+    private void delaySite(int siteId, Duration duration) {
+        cluster.getSite(siteId).isInboundBlocked = true;
+        cluster.schedule(duration.toNanos(), () -> cluster.getSite(siteId).isInboundBlocked = false);
+    }
+
+    private static TransactionOptions withConsistency(ReadConsistency consistency) {
+        return new TransactionOptions(consistency, 0, null, false);
+    }
+
+    private static TransactionOptions withRequestId(String requestId) {
+        return new TransactionOptions(ReadConsistency.SESSION, 0, requestId, false);
+    }
+
+    @Test
+    void readsLocallyWithoutWaiting() {
+        delaySite(2, Duration.ofMillis(500));
+        writer.run(INCREMENT);
+
+        assertThat(measure(() -> assertThat(reader.run(READ)).containsExactly("0")))
+                .isZero();
+    }
+
+    @Test
+    void showsOwnCommitsAtANewSite() {
+        delaySite(2, Duration.ofMillis(500));
+        writer.run(INCREMENT);
+
+        assertThat(cluster.connect(2, "writer").run(READ)).containsExactly("1");
+    }
+
+    @Test
+    void showsOwnCommitsAtAnAttachedSite() {
+        TestClient writerElsewhere = cluster.connect(2, "writer");
+        writerElsewhere.run(READ);
+        delaySite(2, Duration.ofMillis(500));
+        writer.run(INCREMENT);
+
+        assertThat(measure(() -> assertThat(writerElsewhere.run(READ)).containsExactly("1")))
+                .isZero();
+    }
+
+    @Test
+    void acknowledgesOnlyAfterTheLeaseOfACutOffAttachedSite() {
+        TestClient writerElsewhere = cluster.connect(2, "writer");
+        writerElsewhere.run(READ);
+        cluster.getSite(2).setCutOff(true);
+
+        assertThat(measure(() -> writer.run(INCREMENT))).isLessThan(BOUND);
+        assertThat(catchError(() -> writerElsewhere.run(READ)).code()).isEqualTo("57P03");
+    }
+
+    @Test
+    void detachesAnIdleClient() {
+        TestClient writerElsewhere = cluster.connect(2, "writer");
+        writerElsewhere.run(READ);
+        for (int i = 0; i < 7; i++) {
+            cluster.runFor(Duration.ofSeconds(10));
+            writer.run(READ);
+        }
+        delaySite(2, Duration.ofMillis(800));
+
+        assertThat(measure(() -> writer.run(INCREMENT))).isLessThan(Duration.ofMillis(100));
+        assertThat(writerElsewhere.run(READ)).containsExactly("1");
+    }
+
+    @Test
+    void showsOtherClientsCommitsInStrictMode() {
+        delaySite(2, Duration.ofMillis(500));
+        writer.run(INCREMENT);
+        reader.options = withConsistency(ReadConsistency.STRICT);
+
+        assertThat(reader.run(READ)).containsExactly("1");
+    }
+
+    @Test
+    void waitsForMinSeqno() {
+        delaySite(2, Duration.ofMillis(500));
+        writer.execute(INCREMENT);
+        reader.options = new TransactionOptions(ReadConsistency.SESSION, writer.commit(), null, false);
+        assertThat(reader.run(READ)).containsExactly("1");
+
+        reader.options = new TransactionOptions(ReadConsistency.SESSION, Long.MAX_VALUE, null, false);
+        assertThat(measure(() ->
+                        assertThat(catchError(() -> reader.run(READ)).code()).isEqualTo("57P03")))
+                .isLessThan(BOUND);
+    }
+
+    @Test
+    void refusesAtACutOffSiteAndMarksStaleReads() {
+        reader.execute(READ);
+        cluster.getSite(2).setCutOff(true);
+        cluster.runFor(Duration.ofMillis(1500));
+
+        assertThat(catchError(() -> reader.execute(READ)).code()).isEqualTo("57P03");
+        reader.rollback();
+        assertThat(catchError(() -> reader.run(INCREMENT)).code()).isEqualTo("25006");
+        TestClient newcomer = cluster.connect(2);
+        newcomer.options = withConsistency(ReadConsistency.STALE);
+        assertThat(newcomer.run(READ)).containsExactly("0");
+        assertThat(newcomer.notices).singleElement().asString().contains("WARNING", "stale", "seqno=", "ageMillis=");
+        assertThat(catchError(() -> newcomer.run(INCREMENT)).code()).isEqualTo("25006");
+
+        cluster.getSite(2).setCutOff(false);
+        cluster.runFor(Duration.ofMillis(500));
+        reader.run(INCREMENT);
+        assertThat(newcomer.run(READ)).containsExactly("1");
+        assertThat(newcomer.notices).hasSize(1);
+    }
+
+    @Test
+    void ridesOutAShortOutage() {
+        cluster.getSite(2).setCutOff(true);
+        cluster.schedule(
+                Duration.ofMillis(1800).toNanos(), () -> cluster.getSite(2).setCutOff(false));
+        cluster.runFor(Duration.ofMillis(1600));
+
+        reader.run(INCREMENT);
+
+        assertThat(reader.run(READ)).containsExactly("1");
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeInTimeAndCommitsARequestOnce() {
+        writer.options = withRequestId("sale-1");
+        writer.execute(INCREMENT);
+        cluster.getSite(1).isInboundBlocked = true;
+
+        assertThat(measure(() -> assertThat(catchError(writer::commit).code()).isEqualTo("40003")))
+                .isLessThan(BOUND);
+        reader.options = withRequestId("sale-1");
+        assertThat(catchError(() -> reader.run(INCREMENT)).code()).isEqualTo("OD001");
+        assertThat(cluster.connect(3).run(READ)).containsExactly("1");
+    }
+
+    @Test
+    void neverResubmitsAfterAnUnknownOutcome() {
+        writer.execute(INCREMENT);
+        cluster.getSite(1).setCutOff(true);
+        assertThat(catchError(writer::commit).code()).isEqualTo("40003");
+        cluster.getSite(1).setCutOff(false);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(writer.run(READ)).containsExactly("0");
+    }
+
+    @Test
+    void commitsOnlyOneOfTwoConcurrentAttemptsOfARequest() {
+        writer.options = withRequestId("sale-1");
+        reader.options = withRequestId("sale-1");
+        writer.execute("INSERT INTO counters VALUES (2, 1)");
+        reader.execute("INSERT INTO counters VALUES (3, 1)");
+        CompletableFuture<Long> winner = writer.startCommit();
+        cluster.runFor(Duration.ofMillis(5));
+
+        assertThat(catchError(reader::commit).code()).isEqualTo("OD001");
+        cluster.await(winner);
+    }
+
+    @Test
+    void barsARequestThatWasResolvedInFlight() {
+        writer.options = withRequestId("sale-1");
+        writer.execute(INCREMENT);
+        cluster.apply(new Message.ResolveRequest(RequestTable.createRequestKey("ordo", "sale-1")));
+
+        assertThat(catchError(writer::commit).code()).isEqualTo("OD002");
+        assertThat(reader.run(READ)).containsExactly("0");
+    }
+
+    @Test
+    void keepsRequestIdsForTheRetentionTimeDespiteOneWrongClock() {
+        cluster.apply(new Message.SetRequestRetention(10));
+        writer.options = withRequestId("sale-1");
+        writer.run(INCREMENT);
+        for (int second = 0; second < 9; second++) {
+            cluster.getSite(3).wallClockOffsetMicros += 3_600_000_000L;
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(catchError(() -> writer.run(INCREMENT)).code()).isEqualTo("OD001");
+
+        cluster.runFor(Duration.ofSeconds(12));
+        writer.run(INCREMENT);
+        cluster.settle();
+        assertThat(reader.run(READ)).containsExactly("2");
+    }
+}
