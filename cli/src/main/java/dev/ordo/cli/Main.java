@@ -4,6 +4,8 @@ import dev.ordo.cli.bench.BenchCommand;
 import dev.ordo.cli.bench.DemoCommand;
 import dev.ordo.cli.cluster.ClusterCommand;
 import dev.ordo.cli.recovery.BackupCommand;
+import dev.ordo.cli.recovery.ImportCommand;
+import dev.ordo.cli.recovery.RestoreCommand;
 import dev.ordo.cli.recovery.SiteCommand;
 import dev.ordo.cli.recovery.VerifyCommand;
 import dev.ordo.cli.site.InitCommand;
@@ -30,6 +32,8 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             VerifyCommand.class,
             BackupCommand.class,
+            RestoreCommand.class,
+            ImportCommand.class,
             SiteCommand.class,
         })
 public final class Main {

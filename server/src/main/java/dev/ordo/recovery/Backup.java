@@ -3,7 +3,10 @@ package dev.ordo.recovery;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ordo.log.StateFile;
+import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
+import dev.ordo.session.Engine;
+import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
 import java.io.IOException;
@@ -104,6 +107,18 @@ public final class Backup {
                 manifest.seqno(),
                 manifest.createdAt(),
                 CheckpointFile.sumSizes(manifest.files()));
+    }
+
+    /** Returns what gives each site of a new cluster this backup's rows, users and passwords. */
+    public ClusterInitializer.StoreFounder createFounder(boolean useHardLinks) {
+        return (storeDirectory, membership) -> {
+            copyStore(storeDirectory, useHardLinks);
+            try (RocksStore store = RocksStore.open(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
+                Engine.refoundState(store, membership);
+                store.advanceDurableLogSeqno(store.getPublishedSeqno());
+            }
+            return Recovery.readStoredOrderState(storeDirectory);
+        };
     }
 
     /**

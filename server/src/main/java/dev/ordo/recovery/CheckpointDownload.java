@@ -1,5 +1,7 @@
 package dev.ordo.recovery;
 
+import static dev.ordo.recovery.TransferChannel.CHUNK_BYTES;
+
 import dev.ordo.recovery.TransferChannel.RefusedException;
 import dev.ordo.recovery.TransferMessage.Manifest;
 import dev.ordo.recovery.TransferMessage.ReadFile;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +41,7 @@ final class CheckpointDownload implements AutoCloseable {
     private static final String PARTIAL_PREFIX = "partial-";
     private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 3;
     /** Bounds the dirty pages, which would otherwise delay the log's fsyncs. */
-    private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+    private static final int SYNC_INTERVAL_CHUNKS = 16;
 
     private final BulkTransport transport;
     private final int donorSiteId;
@@ -133,23 +136,7 @@ final class CheckpointDownload implements AutoCloseable {
             Path partialFile = directory.resolve(PARTIAL_PREFIX + file.name());
             try (FileChannel output =
                     FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                int failedAttemptCount = 0;
-                while (output.position() < file.sizeBytes()) {
-                    long startOffset = output.position();
-                    try {
-                        receiveRemainder(file, output);
-                    } catch (IOException e) {
-                        closeChannel();
-                        if (e instanceof RefusedException || failure.get() != null) {
-                            throw e;
-                        }
-                        failedAttemptCount = output.position() > startOffset ? 1 : failedAttemptCount + 1;
-                        if (failedAttemptCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
-                            throw e;
-                        }
-                        LOG.info("Resuming file={} at offset={}: {}", file.name(), output.position(), e.getMessage());
-                    }
-                }
+                receiveFile(file, output);
                 output.force(true);
             }
             try {
@@ -160,23 +147,56 @@ final class CheckpointDownload implements AutoCloseable {
             Files.move(partialFile, directory.resolve(file.name()));
         }
 
-        private void receiveRemainder(CheckpointFile file, FileChannel output) throws IOException {
+        private void receiveFile(CheckpointFile file, FileChannel output) throws IOException {
+            BitSet missingChunks = new BitSet();
+            missingChunks.set(0, Math.toIntExact(Math.ceilDiv(file.sizeBytes(), CHUNK_BYTES)));
+            int stalledAttemptCount = 0;
+            while (!missingChunks.isEmpty()) {
+                int missingCount = missingChunks.cardinality();
+                String problem = "a chunk keeps arriving corrupt";
+                try {
+                    receiveFirstGap(file, output, missingChunks);
+                } catch (IOException e) {
+                    closeChannel();
+                    if (e instanceof RefusedException || failure.get() != null) {
+                        throw e;
+                    }
+                    problem = String.valueOf(e.getMessage());
+                    LOG.info("Resuming file={}: {}", file.name(), problem);
+                }
+                stalledAttemptCount = missingChunks.cardinality() < missingCount ? 0 : stalledAttemptCount + 1;
+                if (stalledAttemptCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+                    throw new IOException("cannot copy file=%s: %s".formatted(file.name(), problem));
+                }
+            }
+        }
+
+        /** Requests the first run of missing chunks. A corrupt one stays missing, and the stream goes on. */
+        private void receiveFirstGap(CheckpointFile file, FileChannel output, BitSet missingChunks) throws IOException {
             TransferChannel current = channel;
             if (current == null) {
                 current =
                         new TransferChannel(transport.openChannel(donorSiteId, settings.timeout()), settings.timeout());
                 channel = current;
             }
-            current.send(new ReadFile(manifest.checkpointId(), file.name(), output.position()));
-            long syncedOffset = output.position();
-            while (output.position() < file.sizeBytes()) {
-                ByteBuffer chunk = current.receiveChunk(output.position());
-                while (chunk.hasRemaining()) {
-                    receivedBytes.addAndGet(output.write(chunk));
+            int firstChunk = missingChunks.nextSetBit(0);
+            int endChunk = missingChunks.nextClearBit(firstChunk);
+            current.send(new ReadFile(manifest.checkpointId(), file.name(), firstChunk, endChunk));
+            for (int index = firstChunk; index < endChunk; index++) {
+                long offset = (long) index * CHUNK_BYTES;
+                ByteBuffer chunk = current.receiveChunk(offset);
+                if (chunk == null) {
+                    LOG.warn("Site {} sent a corrupt chunk: file={}, offset={}", donorSiteId, file.name(), offset);
+                    continue;
                 }
-                if (output.position() - syncedOffset >= SYNC_INTERVAL_BYTES) {
+                int length = chunk.remaining();
+                for (output.position(offset); chunk.hasRemaining(); ) {
+                    output.write(chunk);
+                }
+                missingChunks.clear(index);
+                receivedBytes.addAndGet(length);
+                if ((index + 1) % SYNC_INTERVAL_CHUNKS == 0) {
                     output.force(false);
-                    syncedOffset = output.position();
                 }
             }
         }

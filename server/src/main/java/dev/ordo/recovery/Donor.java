@@ -1,5 +1,7 @@
 package dev.ordo.recovery;
 
+import static dev.ordo.recovery.TransferChannel.CHUNK_BYTES;
+
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.recovery.TransferMessage.KeepAlive;
@@ -103,18 +105,19 @@ final class Donor implements BulkTransport.Handler {
     private boolean sendFile(TransferChannel channel, ReadFile request) throws IOException {
         Manifest manifest = manifests.get(request.checkpointId());
         if (manifest == null
-                || request.offset() < 0
+                || request.firstChunk() < 0
                 || manifest.files().stream().noneMatch(file -> file.name().equals(request.fileName()))) {
             return false;
         }
         try (FileChannel file = FileChannel.open(
                 checkpointsDirectory.resolve(request.checkpointId()).resolve(request.fileName()))) {
             long sizeBytes = file.size();
-            for (long offset = request.offset(); offset < sizeBytes; offset += TransferChannel.CHUNK_BYTES) {
+            long endOffset = Math.min(sizeBytes, (long) request.endChunk() * CHUNK_BYTES);
+            for (long offset = (long) request.firstChunk() * CHUNK_BYTES; offset < endOffset; offset += CHUNK_BYTES) {
                 if (!manifests.containsKey(request.checkpointId())) {
                     return false;
                 }
-                int length = (int) Math.min(TransferChannel.CHUNK_BYTES, sizeBytes - offset);
+                int length = (int) Math.min(CHUNK_BYTES, sizeBytes - offset);
                 rateLimiter.acquire(length);
                 channel.sendChunk(file, offset, length);
             }

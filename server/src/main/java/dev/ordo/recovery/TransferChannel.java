@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The framing of a state transfer. Every message starts with the format version and a kind byte. A control message
@@ -68,7 +69,8 @@ final class TransferChannel implements AutoCloseable {
         channel.send(frame.array(), timeout);
     }
 
-    /** Returns the data of the next chunk, after checking that it is undamaged and starts at {@code expectedOffset}. */
+    /** Returns the data of the next chunk, or null if it is corrupt or does not start at {@code expectedOffset}. */
+    @Nullable
     ByteBuffer receiveChunk(long expectedOffset) throws IOException {
         byte[] frame = receiveFrame();
         if (frame[1] != KIND_CHUNK || frame.length <= CHUNK_HEADER_BYTES) {
@@ -77,11 +79,7 @@ final class TransferChannel implements AutoCloseable {
                             getPeerId(), decodeControlMessage(frame).getClass().getSimpleName()));
         }
         ByteBuffer chunk = ByteBuffer.wrap(frame).position(HEADER_BYTES);
-        if (chunk.getLong() != expectedOffset || chunk.getInt() != computeChecksum(frame)) {
-            throw new IOException(
-                    "the chunk at offset=%d from site %d is corrupt".formatted(expectedOffset, getPeerId()));
-        }
-        return chunk;
+        return chunk.getLong() == expectedOffset && chunk.getInt() == computeChecksum(frame) ? chunk : null;
     }
 
     private byte[] receiveFrame() throws IOException {

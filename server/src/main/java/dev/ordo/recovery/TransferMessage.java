@@ -26,8 +26,8 @@ sealed interface TransferMessage {
     /** Echoed by a donor that still vouches for its checkpoint. */
     record KeepAlive() implements TransferMessage {}
 
-    /** Asks for the chunks of a file from {@code offset} to its end. */
-    record ReadFile(String checkpointId, String fileName, long offset) implements TransferMessage {}
+    /** Asks for the chunks of a file with an index in {@code [firstChunk, endChunk)}. */
+    record ReadFile(String checkpointId, String fileName, int firstChunk, int endChunk) implements TransferMessage {}
 
     /** The donor's last message on a channel. */
     record Refusal(String reason) implements TransferMessage {}

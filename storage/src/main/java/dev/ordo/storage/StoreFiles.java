@@ -10,7 +10,8 @@ import org.rocksdb.SstFileReader;
 
 /** Operations on the directory of a checkpoint or of a closed store. None of them changes a file. */
 public final class StoreFiles {
-    static final StoreOptions OFFLINE_OPTIONS = StoreOptions.createDefault(8 << 20);
+    /** For a store that a command opens briefly, outside a running site. */
+    public static final StoreOptions OFFLINE_OPTIONS = StoreOptions.createDefault(8 << 20);
 
     static {
         RocksDB.loadLibrary();
