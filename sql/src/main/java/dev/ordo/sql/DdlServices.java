@@ -78,8 +78,7 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public void validateRoutine(Catalog catalog, Routine routine) {
-        execution.reloadCatalog();
-        new CompiledRoutine(routine, catalog, engine.getPlans()::plan).validate(execution);
+        CompiledRoutine.validate(routine, catalog, engine.getPlans()::plan);
     }
 
     @Override

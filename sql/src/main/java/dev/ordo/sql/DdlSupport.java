@@ -71,7 +71,7 @@ public interface DdlSupport {
     /** Runs query and passes its rows to consumer. */
     void runQuery(Catalog catalog, Query query, Consumer<@Nullable Object[]> consumer);
 
-    /** Parses the body of routine, and binds it if it is in SQL. */
+    /** Parses the body of routine. */
     void validateRoutine(Catalog catalog, Routine routine);
 
     /** Passes the rows of table to consumer, in key order. */

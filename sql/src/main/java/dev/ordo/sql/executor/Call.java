@@ -69,4 +69,9 @@ public final class Call extends Scalar {
         return formatNode(
                 getName(), operands.length == 2 && !Character.isLetter(getName().charAt(0)));
     }
+
+    @Override
+    Scalar withOperands(List<Scalar> newOperands) {
+        return new Call(function, newOperands);
+    }
 }

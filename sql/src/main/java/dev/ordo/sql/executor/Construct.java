@@ -49,6 +49,11 @@ public final class Construct extends Scalar {
         return expression instanceof Construct construct && construct.kind == kind;
     }
 
+    @Override
+    Scalar withOperands(List<Scalar> newOperands) {
+        return new Construct(kind, name, getType(), newOperands, evaluator);
+    }
+
     public String getName() {
         return name;
     }
@@ -140,8 +145,8 @@ public final class Construct extends Scalar {
     }
 
     /** Creates NULLIF on the operands of equality. */
-    public static Scalar createNullIf(Call equality) {
-        return create("NULLIF", equality.getOperand(0).getType(), equality.getOperands(), (operands, frame) -> {
+    public static Scalar createNullIf(SqlType type, Call equality) {
+        return create("NULLIF", type, equality.getOperands(), (operands, frame) -> {
             @Nullable Object[] values = frame.evaluateAll(operands);
             return Boolean.TRUE.equals(equality.apply(frame.execution, values)) ? null : values[0];
         });

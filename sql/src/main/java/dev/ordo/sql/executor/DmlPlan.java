@@ -119,9 +119,19 @@ public record DmlPlan(
     public List<String> describe() {
         List<String> lines = new ArrayList<>();
         describeOperator(root, "", lines);
-        for (Subquery subquery : subqueries) {
-            lines.add("  " + subquery);
-            describeOperator(subquery.getInput(), "    ", lines);
+        if (!subqueries.isEmpty() && outputs.length > 0) {
+            lines.add("  Output: " + Operators.joinAll(outputs, ", "));
+        }
+        List<Subquery> unlisted = new ArrayList<>(subqueries);
+        for (int i = 0; i < unlisted.size(); i++) {
+            Subquery subquery = unlisted.get(i);
+            // The planner makes both forms of an IN or EXISTS condition, and only the one that it chose is mentioned.
+            if (!subquery.isAlternative() || lines.stream().anyMatch(line -> line.contains(subquery.toString()))) {
+                lines.add("  " + subquery);
+                describeOperator(subquery.getInput(), "    ", lines);
+                unlisted.remove(i);
+                i = -1;
+            }
         }
         return lines;
     }

@@ -24,7 +24,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public static final long MAX_MEMORY_BYTES = 256L << 20;
 
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
-    public static final int MAX_DEPTH = 1000;
+    public static final int MAX_DEPTH = 2000;
 
     private static final int WORK_UNITS_PER_ROW = 256;
 
@@ -168,7 +168,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
         }
     }
 
-    static void checkMemory(long byteCount) {
+    /** Raises 54000 if byteCount exceeds {@link #MAX_MEMORY_BYTES}. */
+    public static void checkMemory(long byteCount) {
         if (byteCount > MAX_MEMORY_BYTES) {
             throw new SqlException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,

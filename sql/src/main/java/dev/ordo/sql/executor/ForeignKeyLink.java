@@ -95,6 +95,10 @@ public final class ForeignKeyLink {
         this.childCondition = " WHERE " + equateColumns(" AND ", i -> "$" + (i + 1));
     }
 
+    boolean isValidated() {
+        return key.isValidated();
+    }
+
     private String equateColumns(String separator, IntFunction<String> valueText) {
         return IntStream.range(0, childColumns.length)
                 .mapToObj(i ->

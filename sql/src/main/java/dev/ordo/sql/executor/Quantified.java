@@ -163,8 +163,13 @@ public final class Quantified extends Scalar {
         return formatNode(comparisons.getFirst().getName() + (isAll ? " ALL" : " ANY"), true);
     }
 
-    /** Returns the comparison of each field, whose left operand is that of this test. */
+    /** Returns the comparison of each field. */
     public List<Call> getComparisons() {
         return comparisons;
+    }
+
+    @Override
+    Scalar withOperands(List<Scalar> newOperands) {
+        return new Quantified(newOperands.get(0), newOperands.get(1), comparisons, isRow, isAll, stateIndex);
     }
 }

@@ -1,10 +1,14 @@
 package dev.ordo.sql.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +71,32 @@ public abstract class Scalar {
         BitSet slots = new BitSet();
         collectSlots(slots);
         return slots;
+    }
+
+    /** Returns the expression with each slot replaced by its entry in values, or null if a subquery reads one of them. */
+    public final @Nullable Scalar substitute(Map<Integer, Scalar> values) {
+        if (getSlots().stream().noneMatch(values::containsKey)) {
+            return this;
+        }
+        if (this instanceof Slot slot) {
+            Scalar value = requireNonNull(values.get(slot.index));
+            return value.type.kind() == type.kind() ? value : null;
+        }
+        List<Scalar> replaced = new ArrayList<>();
+        for (Scalar operand : operands) {
+            Scalar substitute = operand.substitute(values);
+            if (substitute == null) {
+                return null;
+            }
+            replaced.add(substitute);
+        }
+        return withOperands(replaced);
+    }
+
+    /** Returns a copy of this node with newOperands, or null if it reads slots other than through operands. */
+    @Nullable
+    Scalar withOperands(List<Scalar> newOperands) {
+        return null;
     }
 
     /** Adds the slots that the expression reads to slots. */

@@ -3,6 +3,7 @@ package dev.ordo.sql.executor;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class Subquery extends Scalar {
         this.value = value;
         this.outerSlots = outerSlots.stream().toArray();
         this.stateIndex = stateIndex;
+    }
+
+    /** Returns whether the planner may have replaced this subquery by an equivalent one. */
+    boolean isAlternative() {
+        return kind == Kind.EXISTS || getType().equals(Types.ANYARRAY);
     }
 
     public Operator getInput() {

@@ -170,8 +170,8 @@ public final class TableWriter {
             link.recordParentChange(oldRow, newRow, execution);
         }
         for (ForeignKeyLink link : outgoingKeys) {
-            // A moved row is checked like a new one: it may escape a running validation, or an event with its old key.
-            link.recordChildWrite(key, hasMoved ? null : oldRow, newRow, execution);
+            // A row that moves could escape a running validation, so it is checked like a new one.
+            link.recordChildWrite(key, hasMoved && !link.isValidated() ? null : oldRow, newRow, execution);
         }
         return key;
     }

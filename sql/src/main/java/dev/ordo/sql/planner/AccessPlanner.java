@@ -37,6 +37,8 @@ final class AccessPlanner {
                 alternative = planUnion(filter, request, best.cost());
             } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
                 alternative = planRowLookups(test, request);
+            } else if (binder.semiJoins.containsKey(filter)) {
+                alternative = planSemiJoin(filter, binder.semiJoins.get(filter), request, best.cost());
             }
             best = alternative == null ? best : request.chooseCheaper(best, alternative);
         }
@@ -83,6 +85,27 @@ final class AccessPlanner {
         return new Plan(new Operators.Distinct(new Operators.Append(branches), rowKey), cost / 2, cost, false, false);
     }
 
+    /** Plans lookups of the keys that the subquery of filter has, or returns null if they would cost over scanCost. */
+    private @Nullable Plan planSemiJoin(Scalar filter, SemiJoin semiJoin, Request request, double scanCost) {
+        Plan list = semiJoin.list().get();
+        if (list.cost() + list.rowCount() >= scanCost) {
+            return null;
+        }
+        Quantified membership = (Quantified) semiJoin.membership().get();
+        Request replaced = request.withFilters(replaceFilter(request, filter, List.of(membership)));
+        Plan lookups = membership.isRow() && membership.isMembershipTest()
+                ? planRowLookups(membership, replaced)
+                : planSingleIndex(replaced, false);
+        return lookups == null
+                ? null
+                : new Plan(
+                        lookups.operator(),
+                        lookups.rowCount(),
+                        lookups.cost() + list.cost(),
+                        lookups.isOrdered(),
+                        lookups.isSingleRow());
+    }
+
     /** Plans {@code (a, b) IN (query)} as a lookup for each distinct row of the query, or returns null. */
     private @Nullable Plan planRowLookups(Quantified test, Request request) {
         Scalar list = test.getOperand(1);
@@ -93,7 +116,9 @@ final class AccessPlanner {
         List<Scalar> equalities = new ArrayList<>();
         for (Call comparison : test.getComparisons()) {
             slots.add(binder.createSlot(comparison.getOperand(1).getType(), "field" + (slots.size() + 1)));
-            equalities.add(new Call(comparison.getFunction(), List.of(comparison.getOperand(0), slots.getLast())));
+            equalities.add(new Call(
+                    comparison.getFunction(),
+                    List.of(test.getOperand(0).getOperand(equalities.size()), slots.getLast())));
         }
         Plan lookup =
                 planSingleIndex(request.withoutOrder().withFilters(replaceFilter(request, test, equalities)), false);

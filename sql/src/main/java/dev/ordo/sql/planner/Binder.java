@@ -16,6 +16,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +48,7 @@ final class Binder {
     final BitSet commonTableSlots = new BitSet();
 
     final List<Subquery> subqueries = new ArrayList<>();
+    final Map<Scalar, SemiJoin> semiJoins = new HashMap<>();
     final Set<View.Dependency> dependencies = new LinkedHashSet<>();
     final Map<Integer, Integer> relationOids = new TreeMap<>();
     final Map<Integer, String> starExpansions = new TreeMap<>();

@@ -164,7 +164,8 @@ final class ComparisonBinder {
         return comparison;
     }
 
-    Scalar bindQuantifiedSubquery(Expression.QuantifiedSubquery test) {
+    /** @param isFilter whether null and false have the same effect */
+    Scalar bindQuantifiedSubquery(Expression.QuantifiedSubquery test, boolean isFilter) {
         Scalar left = expressions.bind(test.left());
         SubqueryBinder subquery = new SubqueryBinder(expressions, test.query());
         List<Scalar> columns = subquery.getValues();
@@ -176,35 +177,17 @@ final class ComparisonBinder {
                     "subquery has too %s columns",
                     fields.size() < columns.size() ? "many" : "few");
         }
-        if (!isRow) {
-            Call comparison = requireBoolean(coercions.createOperator(test.operator(), left, columns.getFirst()));
-            return new Quantified(
-                    comparison.getOperand(0),
-                    subquery.createList(comparison.getOperand(1)),
-                    List.of(comparison),
-                    false,
-                    test.isAll(),
-                    binder.allocateState());
+        if (isFilter && test.operator().equals("=") && !test.isAll() && !left.isVolatile() && !subquery.isVolatile()) {
+            return subquery.createSemiJoin(compareFields("=", fields, columns));
         }
-        boolean isNegated = test.operator().equals("<>");
-        if (!isNegated && !test.operator().equals("=")) {
+        boolean isNegated = isRow && test.operator().equals("<>");
+        if (isRow && !isNegated && !test.operator().equals("=")) {
             throw SqlException.unsupported(
                     "the operator " + test.operator() + " between a row and ANY or ALL of a subquery");
         }
-        List<Call> equalities = compareFields("=", fields, columns);
-        Scalar membership = new Quantified(
-                collectOperands(equalities, 0),
-                subquery.createList(collectOperands(equalities, 1)),
-                equalities,
-                true,
-                test.isAll() != isNegated,
-                binder.allocateState());
-        return isNegated ? Construct.createNot(membership) : membership;
-    }
-
-    private static Scalar collectOperands(List<Call> comparisons, int side) {
-        return ExpressionBinder.createRow(comparisons.stream()
-                .map(comparison -> new NamedValue("", comparison.getOperand(side)))
-                .toList());
+        List<Call> comparisons = compareFields(isRow ? "=" : test.operator(), fields, columns);
+        requireBoolean(comparisons.getFirst());
+        Scalar quantified = subquery.createQuantified(comparisons, test.isAll() != isNegated);
+        return isNegated ? Construct.createNot(quantified) : quantified;
     }
 }

@@ -65,7 +65,16 @@ final class ExpressionBinder {
 
     /** Returns the conjuncts of the clause, which may be absent. */
     List<Scalar> bindConjuncts(@Nullable Expression condition) {
-        return condition == null ? List.of() : Source.splitConjuncts(bindCondition(condition, clauseName));
+        return switch (condition) {
+            case null -> List.of();
+            case Expression.And and ->
+                and.operands().stream()
+                        .flatMap(operand -> bindConjuncts(operand).stream())
+                        .toList();
+            case Expression.QuantifiedSubquery test ->
+                List.of(new ComparisonBinder(this).bindQuantifiedSubquery(test, true));
+            default -> Source.splitConjuncts(bindCondition(condition, clauseName));
+        };
     }
 
     Scalar bindCondition(Expression condition, String constructName) {
@@ -115,8 +124,9 @@ final class ExpressionBinder {
                 negateIf(between.negated(), new ComparisonBinder(this).bindBetween(between));
             case Expression.InList list -> negateIf(list.negated(), new ComparisonBinder(this).bindInList(list));
             case Expression.QuantifiedArray test -> new ComparisonBinder(this).bindQuantifiedArray(test);
-            case Expression.QuantifiedSubquery test -> new ComparisonBinder(this).bindQuantifiedSubquery(test);
-            case Expression.Exists exists -> new SubqueryBinder(this, exists.query()).createExists();
+            case Expression.QuantifiedSubquery test -> new ComparisonBinder(this).bindQuantifiedSubquery(test, false);
+            case Expression.Exists exists ->
+                new SubqueryBinder(this, SubqueryBinder.dropLimit(exists.query())).createExists();
             case Expression.ScalarSubquery subquery -> new SubqueryBinder(this, subquery.query()).createScalar();
             case Expression.ArraySubquery subquery -> new SubqueryBinder(this, subquery.query()).createArray();
             case Expression.ArrayConstructor array -> bindArray(array, null);

@@ -16,13 +16,16 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.StatefulFunctions;
 import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionDefinition;
+import dev.ordo.sql.function.JsonRecords;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds one call of a scalar, aggregate, window or set-returning function. */
 final class FunctionBinder {
+    private static final List<String> INTERVAL_PARAMETER_NAMES =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
     /** A resolved function with its coerced arguments. */
     record Invocation(ResolvedFunction function, List<Scalar> arguments) {
         boolean isSetReturning() {
@@ -121,7 +127,12 @@ final class FunctionBinder {
         }
         if (argumentCount == 2 && name.equals("nullif")) {
             List<Scalar> values = expressions.bindAll(call.arguments());
-            return Construct.createNullIf(coercions.createOperator("=", values.get(0), values.get(1)));
+            Call equality = coercions.createOperator("=", values.get(0), values.get(1));
+            SqlType type = values.getFirst().getType();
+            // PostgreSQL compares integers of different sizes without a cast, so the result keeps its size.
+            boolean isKept = type.kind() == TypeKind.INTEGER
+                    && equality.getOperand(0).getType().kind() == TypeKind.INTEGER;
+            return Construct.createNullIf(isKept ? type : equality.getOperand(0).getType(), equality);
         }
         if (WindowBinder.isWindowFunction(name)) {
             throw Binder.createError(SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
@@ -195,7 +206,7 @@ final class FunctionBinder {
     Invocation resolve(boolean isProcedure) {
         List<Scalar> arguments = new ArrayList<>();
         List<String> argumentNames = new ArrayList<>();
-        for (Expression argument : call.arguments()) {
+        for (Expression argument : routines.isEmpty() ? orderBuiltinArguments() : call.arguments()) {
             if (argument instanceof Expression.NamedArgument named && !routines.isEmpty()) {
                 argumentNames.add(named.name());
                 arguments.add(expressions.bind(named.value()));
@@ -225,6 +236,10 @@ final class FunctionBinder {
 
     /** Resolves a function that returns records, whose fields a column definition list gives as shape. */
     Invocation resolveWithShape(SqlType shape) {
+        ResolvedFunction builtin = call.arguments().size() == 1 ? JsonRecords.find(name, shape) : null;
+        if (builtin != null) {
+            return new Invocation(builtin, coercions.coerceArguments(builtin, expressions.bindAll(call.arguments())));
+        }
         Invocation invocation = resolve(false);
         ResolvedFunction function = invocation.function;
         if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
@@ -236,6 +251,26 @@ final class FunctionBinder {
                 new ResolvedFunction(
                         function.definition(), function.argumentTypes(), shape, new RoutineBody(body.routine(), shape)),
                 invocation.arguments);
+    }
+
+    /** Returns the arguments by position. Of the built-in functions, only make_interval has named parameters. */
+    private List<Expression> orderBuiltinArguments() {
+        if (!name.equals("make_interval") || call.arguments().size() > INTERVAL_PARAMETER_NAMES.size()) {
+            return call.arguments();
+        }
+        List<Expression> arguments =
+                new ArrayList<>(Collections.nCopies(INTERVAL_PARAMETER_NAMES.size(), new Expression.IntegerLiteral(0)));
+        for (int i = 0; i < call.arguments().size(); i++) {
+            if (!(call.arguments().get(i) instanceof Expression.NamedArgument named)) {
+                arguments.set(i, call.arguments().get(i));
+            } else if (INTERVAL_PARAMETER_NAMES.contains(named.name())) {
+                arguments.set(INTERVAL_PARAMETER_NAMES.indexOf(named.name()), named.value());
+            } else {
+                throw Binder.createError(
+                        SqlState.UNDEFINED_FUNCTION, "function make_interval has no parameter \"%s\"", named.name());
+            }
+        }
+        return arguments;
     }
 
     private ResolvedFunction resolveOverload(List<Scalar> arguments, List<String> argumentNames) {

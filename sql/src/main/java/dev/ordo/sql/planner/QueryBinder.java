@@ -78,7 +78,7 @@ final class QueryBinder {
                             : ExpressionBinder.createOrdering(
                                     body.columns().get(index).value(), key.descending(), key.nullsFirst()));
         }
-        return new ResultClauses(binder, query, scope).apply(body, order, List.of(), new BitSet());
+        return new ResultClauses(binder, query, expressions.scope).apply(body, order, List.of(), new BitSet());
     }
 
     private BoundQuery bindValues(Query.Values values, Scope scope) {
@@ -130,17 +130,19 @@ final class QueryBinder {
         left.columns().forEach(column -> slots.add(binder.createSlot(types.get(slots.size()), column.name())));
         Source leftSource = left.projectInto(slots, binder);
         Source rightSource = right.projectInto(slots, binder);
+        if (operation.operator() == Query.SetOperator.UNION) {
+            return new BoundQuery(
+                    new Source.Union(leftSource, rightSource, slots, operation.isAll()), nameSlots(slots));
+        }
         Plan leftPlan = binder.planner.plan(leftSource);
         Plan rightPlan = binder.planner.plan(rightSource);
         Scalar[] columns = SourcePlanner.toArray(slots);
-        Operator operator = operation.operator() == Query.SetOperator.UNION
-                ? new Operators.Append(List.of(leftPlan.operator(), rightPlan.operator()))
-                : new Operators.SetFilter(
-                        leftPlan.operator(),
-                        rightPlan.operator(),
-                        columns,
-                        operation.operator() == Query.SetOperator.INTERSECT,
-                        operation.isAll());
+        Operator operator = new Operators.SetFilter(
+                leftPlan.operator(),
+                rightPlan.operator(),
+                columns,
+                operation.operator() == Query.SetOperator.INTERSECT,
+                operation.isAll());
         Plan plan = new Plan(
                 operation.isAll() ? operator : new Operators.Distinct(operator, columns),
                 leftPlan.rowCount() + rightPlan.rowCount(),

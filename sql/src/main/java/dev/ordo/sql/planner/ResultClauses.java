@@ -21,19 +21,24 @@ final class ResultClauses {
     private final Scalar limit;
     private final Scalar offset;
 
-    ResultClauses(Binder binder, Query query, Scope outerScope) {
+    ResultClauses(Binder binder, Query query, Scope scope) {
         this.binder = binder;
         this.query = query;
-        Scope scope = new Scope(outerScope, List.of(), List.of());
+
         this.limit = bindCount(binder, scope, query.limit(), "LIMIT");
         this.offset = bindCount(binder, scope, query.offset(), "OFFSET");
     }
 
     private static Scalar bindCount(Binder binder, Scope scope, @Nullable Expression count, String clauseName) {
-        return count == null
-                ? Sort.UNBOUNDED
-                : binder.coercions.toArgument(
-                        new ExpressionBinder(binder, scope, clauseName).bind(count), Types.INT8, clauseName);
+        if (count == null) {
+            return Sort.UNBOUNDED;
+        }
+        Scalar value = new ExpressionBinder(binder, scope, clauseName).bind(count);
+        if (SourcePlanner.reads(value, Source.collectSlots(NamedValue.getValues(scope.columns)))) {
+            throw Binder.createError(
+                    SqlState.INVALID_COLUMN_REFERENCE, "argument of %s must not contain variables", clauseName);
+        }
+        return binder.coercions.toArgument(value, Types.INT8, clauseName);
     }
 
     /** Returns the index of the result column that expression names by position or by name, or -1. */

@@ -85,7 +85,7 @@ final class SelectBinder {
         List<Scalar> distinctKeys = distinctTargets.stream()
                 .map(index -> targets.get(index).value())
                 .toList();
-        return new ResultClauses(binder, query, outerScope)
+        return new ResultClauses(binder, query, from.createScope(outerScope))
                 .apply(new BoundQuery(source, targets.subList(0, columnCount)), order, distinctKeys, claimedKeySlots);
     }
 
@@ -203,7 +203,7 @@ final class SelectBinder {
 
     private Scalar bindGroupKey(Expression expression) {
         boolean isInputColumn = expression instanceof Expression.ColumnReference reference
-                && Scope.findColumn(scope.columns, reference) != null;
+                && (reference.table() != null || Scope.findColumn(scope.columns, reference) != null);
         int index =
                 isInputColumn ? -1 : ResultClauses.findColumn(targets.subList(0, columnCount), expression, "GROUP BY");
         if (index < 0) {

@@ -158,6 +158,22 @@ abstract sealed class Source {
         }
     }
 
+    /** The rows of left and right, which both compute slots; without duplicates unless isAll. */
+    static final class Union extends Source {
+        final Source left;
+        final Source right;
+        final List<Scalar.Slot> slots;
+        final boolean isAll;
+
+        Union(Source left, Source right, List<Scalar.Slot> slots, boolean isAll) {
+            super(collectSlots(slots), List.of(left, right), List.of());
+            this.left = left;
+            this.right = right;
+            this.slots = slots;
+            this.isAll = isAll;
+        }
+    }
+
     /** The groups of input. groupSlots are the slots of input that a group keeps from its first row. */
     static final class Grouping extends Source {
         final Source input;

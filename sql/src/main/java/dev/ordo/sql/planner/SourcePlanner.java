@@ -29,6 +29,8 @@ final class SourcePlanner {
 
     private static final int STEPS_PER_PLAN = 20;
 
+    private static final int MAX_SUBSTITUTION_GROWTH = 16;
+
     private record PlanKey(Source source, Request request) {}
 
     private final Binder binder;
@@ -68,6 +70,7 @@ final class SourcePlanner {
             case Source.Projection projection -> planProjection(projection, remaining);
             case Source.Grouping grouping -> planGrouping(grouping, remaining);
             case Source.Sorted sorted -> planSorted(sorted, remaining);
+            case Source.Union union -> planUnion(union, remaining);
             case Source.Planned planned -> planned.plan.withOrder(false).filter(filters);
         };
         return gates.isEmpty() ? plan : plan.withOperator(new Operators.Gate(plan.operator(), toArray(gates)));
@@ -124,6 +127,7 @@ final class SourcePlanner {
             case Source.Grouping _ -> true;
             case Source.Projection projection -> hasGrouping(projection.input);
             case Source.Sorted sorted -> hasGrouping(sorted.input);
+            case Source.Union union -> !union.isAll || hasGrouping(union.left) || hasGrouping(union.right);
             case Source.InnerJoin join -> join.inputs.stream().anyMatch(SourcePlanner::hasGrouping);
             default -> false;
         };
@@ -211,13 +215,45 @@ final class SourcePlanner {
     private Plan planProjection(Source.Projection projection, Request request) {
         BitSet computedSlots = Source.collectSlots(projection.slots);
         boolean isVolatile = projection.expressions.stream().anyMatch(Scalar::isVolatile);
-        List<Scalar> remaining = new ArrayList<>(request.filters());
-        List<Scalar> pushed = extract(remaining, filter -> !isVolatile && !reads(filter, computedSlots));
+        Map<Integer, Scalar> values = new HashMap<>();
+        for (int i = 0; i < projection.slots.size(); i++) {
+            values.put(projection.slots.get(i).getIndex(), projection.expressions.get(i));
+        }
+        List<Scalar> remaining = new ArrayList<>();
+        List<Scalar> pushed = new ArrayList<>();
+        for (Scalar filter : request.filters()) {
+            Scalar substitute = isVolatile || filter.isVolatile() ? null : filter.substitute(values);
+            if (substitute != null && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH) {
+                pushed.add(substitute);
+            } else {
+                remaining.add(filter);
+            }
+        }
         Request inputRequest = restrictOrder(request, computedSlots).withFilters(pushed);
         Plan input = plan(projection.input, inputRequest);
         return input.withOperator(new Operators.Project(
                         input.operator(), Source.getIndexes(projection.slots), toArray(projection.expressions)))
                 .withOrder(input.isOrdered() && !inputRequest.order().isEmpty())
+                .filter(remaining);
+    }
+
+    private Plan planUnion(Source.Union union, Request request) {
+        // A filter can tell apart values that are duplicates, such as 1.0 and 1.00.
+        BitSet inexactSlots = Source.collectSlots(union.slots.stream()
+                .filter(slot -> !union.isAll && !KeyCodec.isLossless(slot.getType()))
+                .toList());
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        Request branchRequest = request.withoutOrder()
+                .withFilters(extract(remaining, filter -> !filter.isVolatile() && !reads(filter, inexactSlots)));
+        Plan left = plan(union.left, branchRequest);
+        Plan right = plan(union.right, branchRequest);
+        Operator rows = new Operators.Append(List.of(left.operator(), right.operator()));
+        return new Plan(
+                        union.isAll ? rows : new Operators.Distinct(rows, toArray(union.slots)),
+                        left.rowCount() + right.rowCount(),
+                        left.cost() + right.cost(),
+                        false,
+                        false)
                 .filter(remaining);
     }
 
@@ -300,7 +336,7 @@ final class SourcePlanner {
         return expression.getSlots().intersects(slots);
     }
 
-    private static boolean readsOnly(Scalar expression, BitSet slots) {
+    static boolean readsOnly(Scalar expression, BitSet slots) {
         return Source.subtract(expression.getSlots(), slots).isEmpty();
     }
 

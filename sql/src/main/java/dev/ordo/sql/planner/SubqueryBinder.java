@@ -1,13 +1,18 @@
 package dev.ordo.sql.planner;
 
+import com.google.common.base.Suppliers;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.executor.Subquery;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -30,8 +35,85 @@ final class SubqueryBinder {
         return query.getValues();
     }
 
+    boolean isVolatile() {
+        return isVolatile;
+    }
+
+    /** Removes a LIMIT that cannot change whether query has a row. */
+    static Query dropLimit(Query query) {
+        return query.limit() instanceof Expression.IntegerLiteral(long limit) && limit > 0 && query.offset() == null
+                ? new Query(query.with(), query.body(), query.orderBy(), null, null, query.locking())
+                : query;
+    }
+
     Scalar createExists() {
-        return create(Subquery.Kind.EXISTS, Types.BOOL, Sort.UNBOUNDED);
+        Scalar exists = create(Subquery.Kind.EXISTS, Types.BOOL, Sort.UNBOUNDED);
+        if (query.source() instanceof Source.InnerJoin join && !isVolatile) {
+            BitSet invariantSlots = Source.unite(join.outputs, binder.commonTableSlots);
+            List<Scalar> correlated = new ArrayList<>(join.conditions);
+            List<Scalar> local =
+                    SourcePlanner.extract(correlated, condition -> SourcePlanner.readsOnly(condition, invariantSlots));
+            List<Call> equalities = new ArrayList<>();
+            for (Scalar condition : correlated) {
+                Comparison comparison =
+                        Comparison.find(condition, operand -> !SourcePlanner.reads(operand, join.outputs));
+                if (comparison == null
+                        || !comparison.operator().equals("=")
+                        || !SourcePlanner.readsOnly(comparison.value(), invariantSlots)) {
+                    return exists;
+                }
+                equalities.add(binder.coercions.createOperator("=", comparison.subject(), comparison.value()));
+            }
+            registerSemiJoin(exists, Source.InnerJoin.create(join.inputs, local), equalities);
+        }
+        return exists;
+    }
+
+    /** Creates the filter that some row satisfies equalities, whose right operands are expressions on the columns. */
+    Scalar createSemiJoin(List<Call> equalities) {
+        Scalar exists = create(
+                query.source().filter(List.copyOf(equalities)),
+                Subquery.Kind.EXISTS,
+                List.of(syntax, equalities),
+                Types.BOOL,
+                Sort.UNBOUNDED);
+        registerSemiJoin(exists, query.source(), equalities);
+        return exists;
+    }
+
+    private void registerSemiJoin(Scalar exists, Source source, List<Call> equalities) {
+        if (!equalities.isEmpty()) {
+            binder.semiJoins.put(
+                    exists,
+                    new SemiJoin(
+                            Suppliers.memoize(() -> createQuantified(source, equalities, false)),
+                            () -> binder.planner.plan(source)));
+        }
+    }
+
+    /** Creates ANY or ALL of comparisons, one for each field, whose right operands are expressions on the columns. */
+    Scalar createQuantified(List<Call> comparisons, boolean isAll) {
+        return createQuantified(query.source(), comparisons, isAll);
+    }
+
+    private Scalar createQuantified(Source source, List<Call> comparisons, boolean isAll) {
+        Scalar element = collectOperands(comparisons, 1);
+        Scalar list = create(source, Subquery.Kind.LIST, syntax, Types.ANYARRAY, element);
+        return new Quantified(
+                collectOperands(comparisons, 0),
+                list,
+                comparisons,
+                comparisons.size() > 1,
+                isAll,
+                binder.allocateState());
+    }
+
+    private static Scalar collectOperands(List<Call> comparisons, int side) {
+        return comparisons.size() == 1
+                ? comparisons.getFirst().getOperand(side)
+                : ExpressionBinder.createRow(comparisons.stream()
+                        .map(comparison -> new NamedValue("", comparison.getOperand(side)))
+                        .toList());
     }
 
     Scalar createScalar() {
@@ -51,11 +133,6 @@ final class SubqueryBinder {
         return create(Subquery.Kind.LIST, getOnlyValue().getType().arrayType(), getOnlyValue());
     }
 
-    /** Returns the list of the values of element, an expression on the columns. */
-    Scalar createList(Scalar element) {
-        return create(Subquery.Kind.LIST, Types.ANYARRAY, element);
-    }
-
     private Scalar getOnlyValue() {
         if (query.columns().size() != 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
@@ -64,14 +141,17 @@ final class SubqueryBinder {
     }
 
     private Scalar create(Subquery.Kind kind, SqlType type, Scalar value) {
-        Source source = query.source();
+        return create(query.source(), kind, syntax, type, value);
+    }
+
+    private Scalar create(Source source, Subquery.Kind kind, Object identity, SqlType type, Scalar value) {
         BitSet outerSlots = Source.unite(source.dependencies, Source.subtract(value.getSlots(), source.outputs));
         boolean isCorrelated =
                 !Source.subtract(outerSlots, binder.commonTableSlots).isEmpty();
         Subquery subquery = new Subquery(
                 kind,
                 type,
-                syntax,
+                identity,
                 binder.planner.plan(source).operator(),
                 value,
                 outerSlots,

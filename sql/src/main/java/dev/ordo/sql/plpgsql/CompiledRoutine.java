@@ -3,22 +3,142 @@ package dev.ordo.sql.plpgsql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed routine. */
-@SuppressWarnings("DoNotCallSuggester")
+/** A parsed function, procedure or DO block. Thread-safe; its statements are planned when they first run. */
 public final class CompiledRoutine {
-    public CompiledRoutine(Routine routine, Catalog catalog, PlanFactory planFactory) {}
+    /** The stack that a call uses besides its statements, in levels of {@link Execution#MAX_DEPTH}. */
+    private static final int CALL_DEPTH = 4;
 
-    public static void runBlock(String body, PlanFactory planFactory, Execution execution) {
-        throw SqlException.unsupported("DO");
+    private final Routine routine;
+    private final Compilation compilation;
+    private final Step body;
+    private final List<Variable> inputs = new ArrayList<>();
+    private final List<Variable> outputs = new ArrayList<>();
+
+    public CompiledRoutine(Routine routine, Catalog catalog, PlanFactory planFactory) {
+        this.routine = routine;
+        // Declarations must not depend on the search path of the first caller.
+        List<String> searchPath = Objects.requireNonNullElse(
+                routine.searchPath(),
+                List.of(catalog.getSchema(routine.schemaOid()).name(), "public"));
+        this.compilation = new Compilation(catalog, searchPath, planFactory, routine);
+        boolean isSql = routine.language() == Routine.Language.SQL;
+        for (Routine.Parameter parameter : routine.parameters()) {
+            if (parameter.mode().isInput() || !isSql) {
+                Variable variable = compilation.declare(
+                        Objects.requireNonNullElse(parameter.name(), ""), routine.name(), parameter.type());
+                if (parameter.mode().isInput()) {
+                    inputs.add(variable);
+                }
+                if (parameter.mode().isOutput() && !isSql) {
+                    outputs.add(variable);
+                }
+            }
+        }
+        this.body = isSql ? compileSql() : new BlockParser(compilation, routine.body()).parseBody();
     }
 
-    public void validate(Execution execution) {}
+    /** Raises the errors of routine's body, except for objects that a restore may create later. */
+    public static void validate(Routine routine, Catalog catalog, PlanFactory planFactory) {
+        try {
+            var _ = new CompiledRoutine(routine, catalog, planFactory);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.UNDEFINED_TABLE && e.state() != SqlState.UNDEFINED_OBJECT) {
+                throw e.withPosition(0);
+            }
+        }
+    }
 
+    /** Runs the PL/pgSQL text of DO. */
+    public static void runBlock(String text, PlanFactory planFactory, Execution execution) {
+        try {
+            Compilation compilation =
+                    new Compilation(execution.getCatalog(), execution.getExpandedSearchPath(), planFactory, null);
+            Step block = new BlockParser(compilation, text).parseBody();
+            execution.<Step.@Nullable Jump>runNested(
+                    CALL_DEPTH + compilation.getNestingDepth(),
+                    () -> block.run(new Activation(compilation, List.of(), Types.VOID, execution)));
+        } catch (SqlException e) {
+            throw addContext(e, "inline code block");
+        }
+    }
+
+    private Step compileSql() {
+        compilation.precedence = Variables.Precedence.COLUMN;
+        List<EmbeddedSql> statements = Parser.parseScript(routine.body()).stream()
+                .map(parsed -> compilation.embed(parsed.statement()))
+                .toList();
+        return activation -> {
+            for (int i = 0; i < statements.size(); i++) {
+                boolean isResult = i == statements.size() - 1 && !activation.resultType.isSameAs(Types.VOID);
+                QueryRows result =
+                        statements.get(i).run(activation, !isResult || routine.returnsSet() ? Long.MAX_VALUE : 1);
+                if (isResult) {
+                    result.requireColumns(
+                            SqlState.INVALID_FUNCTION_DEFINITION,
+                            "the final statement of the function returns no rows");
+                    for (@Nullable Object[] row : result.rows()) {
+                        activation.addResult(result.convertRow(row, activation.resultType, activation.execution));
+                    }
+                }
+            }
+            return Step.Jump.RETURN;
+        };
+    }
+
+    /** Calls the routine with its input arguments. The result of a set-returning one is the list of its values. */
     public @Nullable Object call(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
-        throw SqlException.unsupported("a user-defined function");
+        String roleName = routine.isSecurityDefiner()
+                ? execution.getCatalog().getRole(routine.header().ownerOid()).name()
+                : execution.getRoleName();
+        List<String> searchPath = Objects.requireNonNullElse(routine.searchPath(), execution.getSearchPath());
+        try {
+            return execution.<@Nullable Object>runAs(
+                    roleName,
+                    searchPath,
+                    routine.volatility() == Routine.Volatility.VOLATILE,
+                    () -> execution.<@Nullable Object>runNested(
+                            CALL_DEPTH + compilation.getNestingDepth(), () -> run(resultType, arguments, execution)));
+        } catch (SqlException e) {
+            throw addContext(e, "function " + routine.name());
+        }
+    }
+
+    private @Nullable Object run(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
+        execution.chargeRows(1);
+        Activation activation = new Activation(compilation, outputs, resultType, execution);
+        for (int i = 0; i < arguments.length; i++) {
+            activation.values[inputs.get(i).index()] = arguments[i];
+        }
+        Step.Jump jump = body.run(activation);
+        if (routine.returnsSet()) {
+            return activation.results;
+        }
+        if (!outputs.isEmpty()) {
+            return activation.collectOutputs();
+        }
+        if (resultType.isSameAs(Types.VOID)) {
+            return "";
+        }
+        if (jump == null) {
+            throw new SqlException(
+                    SqlState.FUNCTION_EXECUTED_NO_RETURN_STATEMENT, "control reached end of function without RETURN");
+        }
+        return activation.results.isEmpty() ? null : activation.results.getFirst();
+    }
+
+    /** Names the innermost routine in error, whose position refers to a text that the client did not send. */
+    private static SqlException addContext(SqlException error, String description) {
+        return error.withPosition(0).withContext(error.context() == null ? description : error.context());
     }
 }

@@ -26,6 +26,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import dev.ordo.sql.PostgresServer;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
@@ -38,7 +39,6 @@ import dev.ordo.sql.type.TimeField;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -53,13 +53,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
 /**
- * Evaluates every literal, cast and built-in overload on sample values, here and in the PostgreSQL 15 (locale C.UTF-8)
- * at the JDBC URL in {@code ORDO_TEST_POSTGRES_URL}. The type and the text, or the SQLSTATE, must agree.
+ * Evaluates every literal, cast and built-in overload on sample values, here and in PostgreSQL 15.
+ * The type and the text, or the SQLSTATE, must agree.
  */
-@EnabledIfEnvironmentVariable(named = "ORDO_TEST_POSTGRES_URL", matches = ".+")
 class PostgresComparisonTest {
     private static final FunctionRegistry REGISTRY = FunctionRegistry.getBuiltin();
     private static final int MAX_CALLS_PER_OVERLOAD = 250;
@@ -98,8 +96,8 @@ class PostgresComparisonTest {
     private int gapCount;
 
     @BeforeEach
-    void connect() throws SQLException {
-        connection = DriverManager.getConnection(System.getenv("ORDO_TEST_POSTGRES_URL"));
+    void connect() throws Exception {
+        connection = PostgresServer.connectToNewDatabase();
         assertThat(queryPostgres("set_config('TimeZone', 'Europe/Berlin', false)"))
                 .isEqualTo("text [Europe/Berlin]");
     }

@@ -1,0 +1,91 @@
+package dev.ordo.sql.plpgsql;
+
+import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The declarations of one routine. It changes only while the routine is parsed. */
+final class Compilation {
+    private static final int MAX_VARIABLE_COUNT = 2000;
+
+    final Catalog catalog;
+    final List<String> searchPath;
+    final PlanFactory planFactory;
+
+    /** Null for a DO block. */
+    final @Nullable Routine routine;
+
+    /** The declared type of each variable. Parameters come first, so that {@code $n} is variable n - 1. */
+    final List<SqlType> types = new ArrayList<>();
+
+    /** The most recently declared variable that is in scope. */
+    @Nullable
+    Variable lastVariable;
+
+    /** The index of FOUND, or -1 in a SQL function. */
+    int foundIndex = -1;
+
+    boolean hasDynamicRecord;
+    Variables.Precedence precedence = Variables.Precedence.ERROR;
+    private int nestingDepth;
+
+    Compilation(Catalog catalog, List<String> searchPath, PlanFactory planFactory, @Nullable Routine routine) {
+        this.catalog = catalog;
+        this.searchPath = searchPath;
+        this.planFactory = planFactory;
+        this.routine = routine;
+    }
+
+    Variable declare(String name, @Nullable String label, SqlType type) {
+        return declare(name, label, type, false, false);
+    }
+
+    Variable declare(String name, @Nullable String label, SqlType type, boolean isConstant, boolean isNotNull) {
+        if (types.size() == MAX_VARIABLE_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "routine exceeds maxVariableCount=" + MAX_VARIABLE_COUNT);
+        }
+        Variable variable = new Variable(name, label, types.size(), type, isConstant, isNotNull, lastVariable);
+        types.add(type);
+        hasDynamicRecord |= variable.isDynamic();
+        lastVariable = variable;
+        return variable;
+    }
+
+    /** Returns statement, bound to the variables that are now in scope. */
+    EmbeddedSql embed(Statement statement) {
+        return new EmbeddedSql(statement, this, lastVariable);
+    }
+
+    int getNestingDepth() {
+        return nestingDepth;
+    }
+
+    void recordNestingDepth(int depth) {
+        nestingDepth = Math.max(nestingDepth, depth);
+    }
+
+    boolean returnsSet() {
+        return routine != null && routine.returnsSet();
+    }
+
+    boolean hasOutputParameters() {
+        return routine != null && !routine.getOutputParameters().isEmpty();
+    }
+
+    /** Returns whether RETURN takes an expression. */
+    boolean returnsValue() {
+        return routine != null
+                && !routine.returnsSet()
+                && !hasOutputParameters()
+                && !routine.returnType().isSameAs(Types.VOID);
+    }
+}

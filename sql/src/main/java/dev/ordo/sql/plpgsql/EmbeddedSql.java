@@ -1,0 +1,109 @@
+package dev.ordo.sql.plpgsql;
+
+import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.DmlPlan;
+import dev.ordo.sql.executor.PlanVersion;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.planner.Variables;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement or an expression in a routine, with its most recent plan. */
+final class EmbeddedSql {
+    private record CachedPlan(
+            PlanVersion version,
+            List<SqlType> variableTypes,
+            @Nullable SqlType rowType) {}
+
+    private final Statement statement;
+    private final Compilation compilation;
+    private final @Nullable Variable lastVariable;
+    private volatile @Nullable CachedPlan cachedPlan;
+
+    EmbeddedSql(Statement statement, Compilation compilation, @Nullable Variable lastVariable) {
+        this.statement = statement;
+        this.compilation = compilation;
+        this.lastVariable = lastVariable;
+    }
+
+    Statement getStatement() {
+        return statement;
+    }
+
+    /** Runs the statement and keeps up to maxRowCount of its rows. */
+    QueryRows run(Activation activation, long maxRowCount) {
+        CachedPlan cached = getPlan(activation);
+        return QueryRows.collect(
+                cached.version.plan(), cached.rowType, activation.values, maxRowCount, activation.execution);
+    }
+
+    /** Evaluates an expression, which is a query of one column and at most one row. */
+    TypedValue evaluate(Activation activation) {
+        CachedPlan cached = getPlan(activation);
+        if (cached.version.plan() instanceof DmlPlan plan && plan.isSimpleExpression()) {
+            return new TypedValue(
+                    plan.outputs()[0].getType(), plan.evaluateExpression(activation.values, activation.execution));
+        }
+        QueryRows result = run(activation, 2);
+        if (result.getRow(0).type().fields().size() != 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "an expression must return one column");
+        }
+        if (result.rows().size() > 1) {
+            throw new SqlException(SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
+        }
+        return result.getRow(0).getField(0);
+    }
+
+    @Nullable
+    Object evaluateAs(SqlType type, Activation activation) {
+        return evaluate(activation).convert(type, activation.execution);
+    }
+
+    boolean isTrue(Activation activation) {
+        return Boolean.TRUE.equals(evaluateAs(Types.BOOL, activation));
+    }
+
+    private CachedPlan getPlan(Activation activation) {
+        CachedPlan cached = cachedPlan;
+        List<SqlType> types = activation.types;
+        if (cached == null
+                || !cached.version.isValidFor(activation.execution)
+                || (compilation.hasDynamicRecord && !cached.variableTypes.equals(types))) {
+            StatementPlan plan =
+                    compilation.planFactory.plan(statement, types, new VisibleVariables(types), activation.execution);
+            cached = new CachedPlan(new PlanVersion(plan, activation.execution), types, QueryRows.createRowType(plan));
+            cachedPlan = cached;
+        }
+        return cached;
+    }
+
+    private final class VisibleVariables implements Variables {
+        private final List<SqlType> types;
+
+        VisibleVariables(List<SqlType> types) {
+            this.types = types;
+        }
+
+        @Override
+        public @Nullable Scalar findVariable(@Nullable String qualifier, String name) {
+            Variable variable = Variable.find(lastVariable, qualifier, name);
+            if (variable != null) {
+                return new Scalar.Parameter(types.get(variable.index()), variable.index());
+            }
+            Scalar record = qualifier == null ? null : findVariable(null, qualifier);
+            int fieldIndex = record == null ? -1 : Target.findField(record.getType(), name);
+            return record == null || fieldIndex < 0 ? null : Construct.createFieldSelection(record, fieldIndex);
+        }
+
+        @Override
+        public Precedence getPrecedence() {
+            return compilation.precedence;
+        }
+    }
+}
