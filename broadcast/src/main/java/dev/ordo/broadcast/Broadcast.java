@@ -237,7 +237,9 @@ public final class Broadcast {
         List<PeerStatus> peerStatuses = new ArrayList<>();
         long clusterStableSeqno = log.getStableSeqno();
         for (Peer peer : peers.getAll()) {
-            if (SiteSet.contains(log.getRecipientSet(), peer.id)) {
+            // A site with an old log may know none of the sites that can bring it up to date.
+            if (SiteSet.contains(log.getRecipientSet(), peer.id)
+                    || (peer.isConnected && peer.report.serves(site.id) && delivery.awaitsState())) {
                 peerStatuses.add(peer.getStatus());
             }
             if (peer.isConnected) {

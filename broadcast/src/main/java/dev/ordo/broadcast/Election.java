@@ -36,8 +36,8 @@ final class Election {
     private int sequencerId;
 
     private View.Reason reason = View.Reason.STARTUP;
-    /** The candidate to answer once the vote is durable, or 0. */
-    private int unansweredCandidateId;
+    /** The answer to send once the vote is durable. */
+    private @Nullable VoteGrant unsentGrant;
 
     private long grantedNanos;
     private long grantSet;
@@ -45,6 +45,7 @@ final class Election {
     private long campaignDeadlineNanos;
     private int failedCampaignCount;
     private long electedNanos;
+    private long ineligibleNanos;
     /** Since when a majority has been willing to vote for this site, or 0. */
     private long preVotedNanos;
 
@@ -164,13 +165,13 @@ final class Election {
             writeVote(new Vote(vote.view(), candidate.id, vote.isSuspect()));
         }
         if (isAcceptable && request.view() == vote.view() && vote.candidateSiteId() == candidate.id) {
-            unansweredCandidateId = candidate.id;
+            unsentGrant = new VoteGrant(vote.view(), request.incarnation());
         }
     }
 
     void handleVoteGrant(Peer voter, VoteGrant grant) {
         voter.voteView = Math.max(voter.voteView, grant.view());
-        if (role == Role.CANDIDATE && grant.view() == vote.view()) {
+        if (role == Role.CANDIDATE && grant.view() == vote.view() && grant.candidateIncarnation() == site.incarnation) {
             grantSet |= SiteSet.of(voter.id);
         }
     }
@@ -202,9 +203,9 @@ final class Election {
         if (!disk.isVoteDurable()) {
             return false;
         }
-        if (unansweredCandidateId != 0) {
-            peers.send(peers.get(unansweredCandidateId), Channel.CONTROL, new VoteGrant(vote.view()));
-            unansweredCandidateId = 0;
+        if (unsentGrant != null) {
+            peers.send(peers.get(vote.candidateSiteId()), Channel.CONTROL, unsentGrant);
+            unsentGrant = null;
             grantedNanos = site.getNowNanos();
         }
         if (role != Role.CANDIDATE) {
@@ -226,7 +227,13 @@ final class Election {
         if (role == Role.SEQUENCER && !site.isRecent(electedNanos) && !hasDirectMajority()) {
             resign();
         }
-        if (isEligible && seeksSequencer() && hasPreVotes()) {
+        if (!isEligible) {
+            ineligibleNanos = site.getNowNanos();
+        }
+        // A site that has just become eligible waits to hear whether better ones have too, as after a total outage.
+        boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.failureTimeoutNanos / 2
+                || log.isMajority(SiteSet.of(site.id));
+        if (isEligible && isRankKnown && seeksSequencer() && hasPreVotes()) {
             campaignInTurn(new Candidacy(log.getLastPosition(), placementCostMillis, site.id));
         } else {
             preVotedNanos = 0;
@@ -310,14 +317,14 @@ final class Election {
             peers.sendToAll(
                     log.getVoterSet() & ~grantSet,
                     Channel.CONTROL,
-                    new VoteRequest(vote.view(), log.getLastPosition()));
+                    new VoteRequest(vote.view(), site.incarnation, log.getLastPosition()));
         }
     }
 
     private void enterView(long view, int candidateSiteId) {
         resign();
         sequencerId = 0;
-        unansweredCandidateId = 0;
+        unsentGrant = null;
         preVotedNanos = 0;
         writeVote(new Vote(view, candidateSiteId, vote.isSuspect()));
     }

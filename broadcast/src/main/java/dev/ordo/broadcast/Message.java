@@ -58,9 +58,10 @@ sealed interface Message {
      */
     record LogResponse(long view, long lastView, long firstSeqno, List<Entry> entries) implements Message {}
 
-    record VoteRequest(long view, LogPosition lastPosition) implements Message {}
+    record VoteRequest(long view, long incarnation, LogPosition lastPosition) implements Message {}
 
-    record VoteGrant(long view) implements Message {}
+    /** A vote, which counts only for the incarnation that requested it. */
+    record VoteGrant(long view, long candidateIncarnation) implements Message {}
 
     /** The sequencer has stopped at {@code lastPosition}, and asks the destination to succeed it. */
     record Handover(LogPosition lastPosition, View.Reason reason) implements Message {}

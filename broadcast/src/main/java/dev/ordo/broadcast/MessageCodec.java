@@ -66,8 +66,13 @@ final class MessageCodec {
                 writer.writeVarLong(response.firstSeqno()).writeList(response.entries(), EntryCodec::writeEntry);
             }
             case VoteRequest request ->
-                writePosition(writer.writeByte(VOTE_REQUEST).writeVarLong(request.view()), request.lastPosition());
-            case VoteGrant grant -> writer.writeByte(VOTE_GRANT).writeVarLong(grant.view());
+                writePosition(
+                        writer.writeByte(VOTE_REQUEST)
+                                .writeVarLong(request.view())
+                                .writeLong(request.incarnation()),
+                        request.lastPosition());
+            case VoteGrant grant ->
+                writer.writeByte(VOTE_GRANT).writeVarLong(grant.view()).writeLong(grant.candidateIncarnation());
             case Handover handover -> {
                 writePosition(writer.writeByte(HANDOVER), handover.lastPosition());
                 writer.writeEnum(handover.reason());
@@ -108,8 +113,8 @@ final class MessageCodec {
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readList(EntryCodec::readEntry));
-            case VOTE_REQUEST -> new VoteRequest(reader.readVarLong(), readPosition(reader));
-            case VOTE_GRANT -> new VoteGrant(reader.readVarLong());
+            case VOTE_REQUEST -> new VoteRequest(reader.readVarLong(), reader.readLong(), readPosition(reader));
+            case VOTE_GRANT -> new VoteGrant(reader.readVarLong(), reader.readLong());
             case HANDOVER -> new Handover(readPosition(reader), reader.readEnum(View.Reason.class));
             case REJOIN_REQUEST -> new RejoinRequest(reader.readLong(), reader.readLong());
             case CONFIGURATION_REQUEST -> new ConfigurationRequest(EntryCodec.readConfiguration(reader));

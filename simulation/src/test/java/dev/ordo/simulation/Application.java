@@ -39,7 +39,4 @@ interface Application {
 
     /** Returns whether no client waits for an answer. */
     boolean isIdle();
-
-    /** Checks the record of the whole run, after all sites have converged. */
-    void checkHistory();
 }

@@ -81,13 +81,6 @@ final class PayloadApplication implements Application {
                 .allMatch(process -> !process.hasState() || ((DigestReplica) process.replica).pendings.isEmpty());
     }
 
-    @Override
-    public void checkHistory() {
-        if (commits.isEmpty()) {
-            throw new AssertionError("Liveness: no payload was committed");
-        }
-    }
-
     private final class DigestReplica implements Replica {
         private final SiteProcess process;
         private final OrderState orderState;

@@ -43,6 +43,10 @@ final class RandomSimulation {
         cluster.getSites().forEach(site -> site.clockRate = 1 + loop.random.nextDouble(-0.01, 0.01));
     }
 
+    Application getApplication() {
+        return cluster.application;
+    }
+
     /** Runs to the end, and returns the digest of the trace. */
     long run() {
         FaultInjector faults = new FaultInjector(cluster);
@@ -54,7 +58,7 @@ final class RandomSimulation {
         cluster.application.stopLoad();
         await("all submissions finish", this::isSettled, RECOVERY_TIMEOUT_NANOS);
         checkBareMajorityCommits();
-        cluster.application.checkHistory();
+
         return loop.getTraceDigest();
     }
 

@@ -36,6 +36,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     private boolean isSyncing;
     private boolean isApplying;
     private long wakeUpNanos = Long.MAX_VALUE;
+    private long pauseEndNanos;
     private long view;
     private long optimisticSeqno;
     private long uniformSeqno;
@@ -87,6 +88,11 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     /** Returns whether the replica follows the order. */
     boolean hasState() {
         return replica != null && !stateTransfer.isStarted();
+    }
+
+    /** Returns the end of the latest pause that has held up an action. */
+    long getPauseEndNanos() {
+        return pauseEndNanos;
     }
 
     long getClockNanos() {
@@ -216,6 +222,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
             return;
         }
         if (loop.getNowNanos() < site.pausedUntilNanos) {
+            pauseEndNanos = site.pausedUntilNanos;
             loop.schedule(site.pausedUntilNanos - loop.getNowNanos(), this::runActions);
             return;
         }

@@ -2,17 +2,19 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
-import java.util.List;
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.recovery.DonorSelector;
 
 /**
  * A model of the copy of a checkpoint: it takes a while, fails with its donor, and ends in a restart of the site. The
- * broadcast's side of it is the production code.
+ * choice of the donor and the broadcast's side of the transfer are the production code.
  */
 final class StateTransfer {
     private static final long RETRY_NANOS = 100 * MILLISECOND;
 
     private final SimulatedCluster cluster;
     private final SiteProcess process;
+    private final DonorSelector selector = new DonorSelector(5 * RETRY_NANOS);
     private boolean isStarted;
     /** Identifies the current attempt. */
     private int attemptCount;
@@ -36,13 +38,13 @@ final class StateTransfer {
     }
 
     private void begin(int attempt) {
-        List<SiteProcess> donors =
-                cluster.getProcesses().stream().filter(this::isUsableDonor).toList();
-        if (donors.isEmpty()) {
-            request();
+        int donorId = selector.selectDonor(process.getStatus(), process.getClockNanos())
+                .orElse(0);
+        SiteProcess donor = cluster.findProcess(donorId);
+        if (donor == null || !isUsableDonor(donor)) {
+            retry(donorId);
             return;
         }
-        SiteProcess donor = donors.get(cluster.loop.random.nextInt(donors.size()));
         Application.Checkpoint checkpoint = donor.replica.createCheckpoint();
         cluster.loop.trace("beginStateTransfer", process.site.id, donor.site.id, checkpoint.getOrderState());
         cluster.stateTransferCount++;
@@ -57,15 +59,19 @@ final class StateTransfer {
                 cluster.crash(process.site.id, cluster.loop.random.nextDouble());
                 cluster.start(process.site.id);
             } else {
-                request();
+                retry(donorId);
             }
         });
     }
 
+    private void retry(int failedDonorId) {
+        selector.recordFailure(failedDonorId, process.getClockNanos());
+        request();
+    }
+
     private boolean isUsableDonor(SiteProcess donor) {
-        return donor != process
-                && donor.isAlive()
-                && donor.hasState()
+        return donor.isAlive()
+                && donor.getStatus().participation() != Participation.STATE_TRANSFER
                 && cluster.network.isConnected(donor.site.id, process.site.id);
     }
 }

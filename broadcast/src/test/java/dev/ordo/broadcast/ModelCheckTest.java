@@ -1,0 +1,78 @@
+package dev.ordo.broadcast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks spec/broadcast.pml exhaustively. It needs spin and gcc. */
+@Execution(ExecutionMode.CONCURRENT)
+class ModelCheckTest {
+    private static final Path SPECIFICATION = Path.of("..", "spec", "broadcast.pml");
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest(name = "{0} views, {1} entries, {2} lost disks")
+    @CsvSource({"3, 3, 2", "4, 2, 1"})
+    void keepsInvariantInEveryState(int viewCount, int entryCount, int diskLossCount) throws Exception {
+        String report = checkModel(viewCount, entryCount, diskLossCount, "NO_BUG", "-O2");
+        assertThat(report)
+                .contains("errors: 0")
+                .containsPattern("\\d{7} states, stored")
+                .doesNotContain("Search not completed", "max search depth too small");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "BUG_MINORITY_IS_STABLE, 3, 2, 0",
+        "BUG_ACK_BEFORE_SYNC, 3, 2, 0",
+        "BUG_ACK_AFTER_VOTING, 3, 2, 0",
+        "BUG_ADD_ACKS_OF_DIFFERENT_VIEWS, 3, 2, 0",
+        "BUG_ACK_ENTRY_OF_OLDER_VIEW, 4, 2, 0",
+        "BUG_VOTE_BEFORE_SYNC, 3, 2, 0",
+        "BUG_VOTE_FOR_OLDER_LOG, 3, 2, 0",
+        "BUG_REPAIR_FROM_OLDER_LOG, 3, 2, 0",
+        "BUG_VOTE_WHILE_REJOINING, 3, 2, 1",
+        "BUG_REJOIN_ON_OLD_ENTRY, 3, 2, 1",
+        "BUG_REJOIN_BEFORE_STABLE, 3, 2, 1"
+    })
+    void findsViolationWithoutRule(String bug, int viewCount, int entryCount, int diskLossCount) throws Exception {
+        assertThat(checkModel(viewCount, entryCount, diskLossCount, bug, "-O0")).contains("assertion violated");
+    }
+
+    private String checkModel(int viewCount, int entryCount, int diskLossCount, String macro, String optimization)
+            throws IOException, InterruptedException {
+        Files.copy(SPECIFICATION, directory.resolve("broadcast.pml"));
+        runProgram(List.of(
+                "spin",
+                "-DMAX_VIEW=" + viewCount,
+                "-DMAX_LENGTH=" + entryCount,
+                "-DMAX_DISK_LOSSES=" + diskLossCount,
+                "-D" + macro,
+                "-a",
+                "broadcast.pml"));
+        runProgram(List.of("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-o", "pan", "pan.c"));
+        return runProgram(List.of(directory.resolve("pan").toString(), "-n", "-w24"));
+    }
+
+    private String runProgram(List<String> command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor())
+                .as("command=%s, output=%s", command, output)
+                .isZero();
+        return output;
+    }
+}

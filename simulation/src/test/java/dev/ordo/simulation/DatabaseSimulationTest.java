@@ -1,0 +1,33 @@
+package dev.ordo.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Test;
+
+/** The broadcast, the state machine and the sessions under random faults, with SQL transactions. */
+class DatabaseSimulationTest {
+    @Test
+    void keepsPromisesUnderRandomFaults() {
+        LongAdder replayCount = new LongAdder();
+        SeedRunner.runSeeds(1000, seed -> {
+            RandomSimulation simulation = new RandomSimulation(seed, SqlApplication::new);
+            simulation.run();
+            replayCount.add(((SqlApplication) simulation.getApplication()).checker.replayCount);
+        });
+        assertThat(replayCount.sum())
+                .as("transactions that committed through replay")
+                .isPositive();
+    }
+
+    @Test
+    void givesOneTracePerSeed() {
+        for (long seed = 1; seed <= 20; seed++) {
+            assertThat(simulate(seed)).isEqualTo(simulate(seed)).isNotEqualTo(simulate(-seed));
+        }
+    }
+
+    static long simulate(long seed) {
+        return new RandomSimulation(seed, SqlApplication::new).run();
+    }
+}

@@ -1,0 +1,131 @@
+package dev.ordo.simulation;
+
+import static dev.ordo.simulation.EventLoop.SECOND;
+
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.session.Cluster;
+import dev.ordo.session.Engine;
+import dev.ordo.session.EngineConfig;
+import dev.ordo.session.Scheduler;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.Snapshot;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** The production {@link Engine} in one run of a site, on an in-memory store. */
+final class EngineReplica implements Application.Replica, Cluster, Scheduler {
+    /** A store that nobody writes. */
+    record StoreCheckpoint(MemoryStore store) implements Application.Checkpoint {
+        @Override
+        public OrderState getOrderState() {
+            try (Snapshot snapshot = store.acquireSnapshot()) {
+                return Engine.readOrderState(snapshot);
+            }
+        }
+    }
+
+    private static final long WALL_CLOCK_START_MICROS = 1_800_000_000_000_000L;
+
+    final Engine engine;
+
+    private final SimulatedCluster cluster;
+    private final SiteProcess process;
+    private final HistoryChecker checker;
+    private final MemoryStore store;
+    private final long wallClockSkewMicros;
+    private final ArrayDeque<DecodedEntry> optimisticEntries = new ArrayDeque<>();
+
+    EngineReplica(
+            SimulatedCluster cluster,
+            SiteProcess process,
+            HistoryChecker checker,
+            EngineConfig config,
+            StoreCheckpoint checkpoint) {
+        this.cluster = cluster;
+        this.process = process;
+        this.checker = checker;
+        this.store = checkpoint.store().copyAt(checkpoint.store().getPublishedSeqno());
+        this.wallClockSkewMicros = cluster.loop.random.nextLong(-60 * SECOND, 60 * SECOND) / 1000;
+        this.engine = new Engine(config, store, this, this, cluster.loop.random.split(), List.of());
+        engine.start();
+    }
+
+    @Override
+    public void deliverOptimistic(Entry entry) {
+        optimisticEntries.addLast(engine.decodeEntry(entry));
+    }
+
+    @Override
+    public void discardLast() {
+        engine.discardEntry(optimisticEntries.removeLast());
+    }
+
+    @Override
+    public void applyNext() {
+        DecodedEntry entry = optimisticEntries.removeFirst();
+        engine.applyEntry(entry);
+        checker.recordApplied(process.site.id, entry);
+    }
+
+    @Override
+    public void publish() {
+        engine.publish(0);
+    }
+
+    @Override
+    public Application.Checkpoint createCheckpoint() {
+        return new StoreCheckpoint(store.copyAt(store.getPublishedSeqno()));
+    }
+
+    @Override
+    public void submit(byte[] payload) {
+        cluster.submit(process, payload);
+    }
+
+    @Override
+    public void endEpoch() {
+        process.broadcast.endSubmissionEpoch();
+    }
+
+    @Override
+    public void sendToPeer(int siteId, byte[] message) {
+        cluster.network.transmit(process.site.id, siteId, Channel.CONTROL, message, () -> {
+            SiteProcess peer = cluster.findProcess(siteId);
+            if (peer != null && peer.replica instanceof EngineReplica replica) {
+                replica.engine.handlePeerMessage(process.site.id, message);
+            }
+        });
+    }
+
+    @Override
+    public List<Site> getSites() {
+        BroadcastStatus status = process.getStatus();
+        return status.configuration().sites().stream()
+                .map(site -> new Site(site.id(), site.descriptor(), "active", site.id() == status.sequencerSiteId()))
+                .toList();
+    }
+
+    @Override
+    public void reportDivergence(long seqno) {
+        throw new AssertionError("StateAgreement: siteId=%d, seqno=%d".formatted(process.site.id, seqno));
+    }
+
+    @Override
+    public long getNanoTime() {
+        return process.getClockNanos();
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return WALL_CLOCK_START_MICROS + wallClockSkewMicros + cluster.loop.getNowNanos() / 1000;
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+        process.schedule(delayNanos, task);
+    }
+}
