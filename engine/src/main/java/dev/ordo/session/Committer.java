@@ -50,6 +50,7 @@ final class Committer {
             if (conflict != null) {
                 site.counters.earlyAborts.increment();
                 site.hotRows.countEarlyAbort(conflict.key());
+                site.turns.handleLocalAbort(conflict.key());
                 throw pending.createConflictError(conflict);
             }
         }
@@ -151,6 +152,9 @@ final class Committer {
 
         private void handleOutcome(long seqno, Outcome outcome) {
             if (outcome instanceof Outcome.Conflict conflict) {
+                if (hasPendingWrites) {
+                    site.turns.handleLocalAbort(conflict.key());
+                }
                 future.completeExceptionally(createConflictError(conflict));
                 return;
             }

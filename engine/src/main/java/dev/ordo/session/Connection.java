@@ -1,7 +1,11 @@
 package dev.ordo.session;
 
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.RequestTable;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The engine's state for one client session. One thread at a time uses it and its transactions. */
@@ -27,6 +31,24 @@ public final class Connection implements AutoCloseable {
     /** Begins a transaction. It takes its snapshot at its first statement. End it with a commit or a rollback. */
     public Transaction beginTransaction(TransactionOptions options) {
         return new Transaction(this, options);
+    }
+
+    /**
+     * Makes the outcome of the user's requestId final, and yields whether it has committed. Like a commit, it completes
+     * only when the client sees that transaction at all of its sites. It fails with 57P03 if this site is cut off.
+     */
+    public CompletableFuture<Boolean> resolveRequest(String requestId) {
+        Message message = new Message.ResolveRequest(RequestTable.createRequestKey(client.getUserName(), requestId));
+        Attachments.LocalClient requester = getLocalClient();
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        Futures.whenDone(site.submitter.submit(message), delivery -> {
+            if (delivery instanceof Submitter.Applied(long seqno, Outcome.Answer answer)) {
+                site.attachments.awaitVisibility(requester, seqno, () -> result.complete(answer.value()));
+            } else {
+                result.completeExceptionally(Futures.createUnreachableError());
+            }
+        });
+        return result;
     }
 
     /** Forgets {@code currval} and releases the session's advisory locks, as DISCARD ALL does. */

@@ -35,9 +35,11 @@ final class EarlyAbort {
 
     private final Store store;
     private final StateMachine stateMachine;
+    private final Turns turns;
     private final ConcurrentHashMap<ByteBuffer, List<PendingWrite>> pendingWritesByKey = new ConcurrentHashMap<>();
 
-    EarlyAbort(Store store, StateMachine stateMachine) {
+    EarlyAbort(Store store, StateMachine stateMachine, Turns turns) {
+        this.turns = turns;
         this.store = store;
         this.stateMachine = stateMachine;
     }
@@ -60,6 +62,11 @@ final class EarlyAbort {
         if (!stateMachine.isReplayEnabled()
                 || steps.stream().mapToInt(step -> step.reads().size()).sum() > MAX_CHECKED_READ_COUNT) {
             return null;
+        }
+        for (Write write : turns.isIdle() ? List.<Write>of() : findExposedWrites(commit)) {
+            if (turns.isReservedForOtherSite(write.key())) {
+                return new Outcome.Conflict(write.key(), "another site has the turn on this contended row");
+            }
         }
         try (Snapshot latest = store.acquireSnapshot()) {
             StoreReader state = new ExpectedState(latest);
@@ -107,7 +114,8 @@ final class EarlyAbort {
         }
     }
 
-    private static List<Write> findExposedWrites(Message.Commit commit) {
+    /** Returns the writes of commit to rows whose value its client has seen. */
+    static List<Write> findExposedWrites(Message.Commit commit) {
         List<byte[]> exposedKeys = new ArrayList<>();
         List<Write> writes = new ArrayList<>();
         for (Step step : commit.steps()) {

@@ -240,8 +240,14 @@ public final class Engine implements AutoCloseable {
 
     private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
         int originSiteId = entry.getOriginSiteId();
-        if (message instanceof Message.Commit) {
+        if (message instanceof Message.Commit commit) {
             countOutcome(outcome);
+            if (!site.turns.isIdle() && outcome.isCommitted() && EarlyAbort.hasExposedRows(commit)) {
+                EarlyAbort.findExposedWrites(commit)
+                        .forEach(write -> site.turns.handleWrite(write.key(), originSiteId, nowNanos));
+            }
+        } else if (message instanceof Message.RequestTurn request) {
+            site.turns.handleRequest(request.key(), originSiteId, nowNanos);
         } else if (message instanceof Message.Lease lease) {
             site.attachments.handleLease(originSiteId, nowNanos);
             if (site.digests.checkLease(entry, lease) && !site.lease.isRevoked()) {
@@ -283,6 +289,7 @@ public final class Engine implements AutoCloseable {
         site.attachments.tick(nowNanos);
         site.admission.tick(nowNanos);
         site.claims.tick(nowNanos);
+        site.turns.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }

@@ -4,6 +4,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.Outcome;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,11 +39,24 @@ final class Futures {
         });
     }
 
+    static SqlException createUnreachableError() {
+        return new SqlException(
+                SqlState.CANNOT_CONNECT_NOW, "this site could not reach a majority in time; use another site");
+    }
+
+    /** Waits for future, and returns its value or throws its {@link SqlException}. */
+    static <T> T getResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof SqlException error ? error : e;
+        }
+    }
+
     /** Returns the outcome of a message that is safe to send again, or throws if it failed or was not applied. */
     static Outcome getOutcome(Submitter.Delivery delivery) {
         if (!(delivery instanceof Submitter.Applied applied)) {
-            throw new SqlException(
-                    SqlState.CANNOT_CONNECT_NOW, "this site could not reach a majority in time; use another site");
+            throw createUnreachableError();
         }
         if (applied.outcome() instanceof Outcome.Failed failed) {
             throw failed.error();

@@ -28,7 +28,6 @@ final class OriginContext implements ExecutionContext {
     /** The budget of a statement on an event loop: about a millisecond. */
     private static final int MAX_NON_BLOCKING_ROW_COUNT = 2000;
 
-    private static final int MAX_NON_BLOCKING_WORK = 1 << 20;
     private static final int INTERRUPT_CHECK_ROW_COUNT = 256;
     private static final int MAX_HELD_NOTICE_COUNT = 64;
     private static final long[] NO_VALUES = {};
@@ -49,7 +48,7 @@ final class OriginContext implements ExecutionContext {
     private boolean isReplayable;
     private long statementTimestamp;
     private long chargedRowCount;
-    private long chargedWork;
+
     private long[] capturedValues = NO_VALUES;
     private int capturedLength;
     private @Nullable SqlException staleWarning;
@@ -73,7 +72,7 @@ final class OriginContext implements ExecutionContext {
         isReplayable = true;
         statementTimestamp = 0;
         chargedRowCount = 0;
-        chargedWork = 0;
+
         capturedLength = 0;
     }
 
@@ -117,7 +116,7 @@ final class OriginContext implements ExecutionContext {
     @Nullable
     CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         unusedSequenceValues = null;
-        if (!isReplayable || chargedRowCount > Replayer.MAX_ROW_COUNT || chargedWork > Replayer.MAX_BYTE_COUNT) {
+        if (!isReplayable || chargedRowCount > Replayer.MAX_ROW_COUNT) {
             return null;
         }
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
@@ -253,16 +252,6 @@ final class OriginContext implements ExecutionContext {
             if (chargedRowCount > MAX_NON_BLOCKING_ROW_COUNT) {
                 requireWorker();
             }
-            client.checkInterrupted();
-        }
-    }
-
-    @Override
-    public void chargeWork(long units) {
-        long previousWork = chargedWork;
-        chargedWork += Math.min(units, Integer.MAX_VALUE);
-        if (chargedWork / MAX_NON_BLOCKING_WORK != previousWork / MAX_NON_BLOCKING_WORK) {
-            requireWorker();
             client.checkInterrupted();
         }
     }

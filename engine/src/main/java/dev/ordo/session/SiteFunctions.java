@@ -8,7 +8,6 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.Hashes;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
-import dev.ordo.statemachine.RequestTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -100,11 +99,12 @@ final class SiteFunctions {
     }
 
     private void addClusterFunctions() {
-        add("ordo_resolve_request", List.of(Types.TEXT), Types.TEXT, (arguments, connection) -> {
-            byte[] requestKey = RequestTable.createRequestKey(connection.client.getUserName(), (String) arguments[0]);
-            Outcome outcome = apply(new Message.ResolveRequest(requestKey), connection);
-            return ((Outcome.Answer) outcome).value() ? "committed" : "aborted";
-        });
+        add(
+                "ordo_resolve_request",
+                List.of(Types.TEXT),
+                Types.TEXT,
+                (arguments, connection) ->
+                        Futures.getResult(connection.resolveRequest((String) arguments[0])) ? "committed" : "aborted");
         add(
                 new SiteObjects.Function("ordo_set_replay", List.of(Types.BOOL), Types.VOID, true),
                 (arguments, connection) -> {

@@ -38,6 +38,7 @@ final class SiteServices {
     final Attachments attachments;
     final AdmissionControl admission;
     final Claims claims;
+    final Turns turns;
     final EarlyAbort earlyAbort;
     final SequenceBlocks sequences;
     final SeqnoWaiters seqnoWaiters;
@@ -68,7 +69,8 @@ final class SiteServices {
         attachments = new Attachments(config.siteId(), store, cluster, scheduler, submitter, counters);
         admission = new AdmissionControl(store, scheduler, submitter, counters);
         claims = new Claims(config.siteId(), store, scheduler);
-        earlyAbort = new EarlyAbort(store, stateMachine);
+        turns = new Turns(config.siteId(), scheduler, submitter);
+        earlyAbort = new EarlyAbort(store, stateMachine, turns);
         sequences = new SequenceBlocks(scheduler, submitter);
         seqnoWaiters = new SeqnoWaiters(store, scheduler);
         committer = new Committer(this);

@@ -46,6 +46,9 @@ public sealed interface Message {
     /** Has no effect. Once applied, everything that was ordered before its submission is applied too. */
     record Barrier() implements Message {}
 
+    /** Has no effect on the state. It asks the other sites to let the origin write the contended row at key next. */
+    record RequestTurn(byte[] key) implements Message {}
+
     /** Announces that the client reads at the origin. */
     record Attach(String clientIdentity) implements Message {}
 

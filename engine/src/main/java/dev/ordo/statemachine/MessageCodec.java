@@ -35,6 +35,7 @@ public final class MessageCodec {
     private static final int SET_REQUEST_RETENTION = 12;
     private static final int CHANGE_LOCK = 13;
     private static final int COMMAND = 14;
+    private static final int REQUEST_TURN = 15;
 
     private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
     private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -99,6 +100,7 @@ public final class MessageCodec {
                         .writeVarLong(lease.digestSeqno())
                         .writeLong(lease.digest())
                         .writeBoolean(lease.needsRowIds());
+            case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
             case Message.Barrier _ -> out.writeByte(BARRIER);
             case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
             case Message.Detach detach ->
@@ -132,6 +134,7 @@ public final class MessageCodec {
             case DISCARD_CHUNKS -> new Message.DiscardChunks(in.readLong());
             case LEASE ->
                 new Message.Lease(in.readVarLong(), in.readVarInt(), in.readVarLong(), in.readLong(), in.readBoolean());
+            case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
             case BARRIER -> new Message.Barrier();
             case ATTACH -> new Message.Attach(in.readString());
             case DETACH -> new Message.Detach(in.readString(), in.readVarLong());

@@ -6,11 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of one {@link Message}. It is the same at every site. */
 public sealed interface Outcome {
-    /** The outcome of a certified transaction, and of every message without a result of its own. */
-    Outcome APPLIED = new Applied();
+    /** Returns whether a transaction with this outcome has committed. */
+    default boolean isCommitted() {
+        return this instanceof Applied || this instanceof Replayed;
+    }
 
-    /** The message took effect as it was sent. */
-    record Applied() implements Outcome {}
+    /** The message took effect as it was sent: a certified transaction, or a message without a result. */
+    record Applied() implements Outcome {
+        static final Applied INSTANCE = new Applied();
+    }
 
     /**
      * The transaction failed certification at conflictKey, and committed through replay.

@@ -29,7 +29,6 @@ final class ReplayContext implements ExecutionContext {
 
     private @Nullable DeferredConstraints deferredConstraints;
     private long chargedRowCount;
-    private long chargedWork;
 
     ReplayContext(long transactionTimestamp) {
 
@@ -124,14 +123,6 @@ final class ReplayContext implements ExecutionContext {
         chargedRowCount += rowCount;
         if (chargedRowCount > Replayer.MAX_ROW_COUNT) {
             throw new Abort("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
-        }
-    }
-
-    @Override
-    public void chargeWork(long units) {
-        chargedWork += Math.min(units, Integer.MAX_VALUE);
-        if (chargedWork > Replayer.MAX_BYTE_COUNT) {
-            throw new Abort("replay exceeds maxByteCount=" + Replayer.MAX_BYTE_COUNT);
         }
     }
 

@@ -28,8 +28,8 @@ public final class Replayer {
     /** The budget of one transaction's replay, in rows read or written. */
     public static final int MAX_ROW_COUNT = 10_000;
 
-    /** The budget of one transaction's replay in bytes: of its writes, and of the work of its functions. */
-    public static final int MAX_BYTE_COUNT = 4 << 20;
+    /** The budget of one transaction's replay in bytes written. */
+    private static final int MAX_BYTE_COUNT = 4 << 20;
 
     /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
     public record Result(Outcome outcome, List<Write> writes) {}

@@ -27,7 +27,7 @@ public final class StateMachine {
 
     private static final long ROW_ID_BLOCK_SIZE = 1L << 36;
 
-    private final Store store;
+    private final Prefetcher prefetcher;
     private final StoreWriter writer;
     private final CatalogStore catalogStore;
 
@@ -46,7 +46,7 @@ public final class StateMachine {
 
     /** Resumes after the store's published seqno. With isOracleEnabled it replays certified transactions too. */
     public StateMachine(Store store, SqlEngine sqlEngine, CatalogStore catalogStore, boolean isOracleEnabled) {
-        this.store = store;
+        this.prefetcher = new Prefetcher(store);
         this.writer = store.getWriter();
         this.catalogStore = catalogStore;
         this.storedOrderState = readOrderState(writer);
@@ -111,8 +111,8 @@ public final class StateMachine {
     /** Loads the rows that applying entry is likely to read from the store. Thread-safe, and may read the disk. */
     public void prefetch(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
-            if (message instanceof Message.Commit commit && commit.requestKey() != null) {
-                RequestTable.prefetch(store, requestGeneration, commit.requestKey());
+            if (message instanceof Message.Commit commit) {
+                prefetcher.prefetch(commit, entry.getSeqno(), requestGeneration);
             }
         }
     }
@@ -167,7 +167,11 @@ public final class StateMachine {
 
     private Outcome applyMessage(int originSiteId, Message message) {
         if (message instanceof Message.Commit commit) {
-            return transactions.process(originSiteId, commit);
+            Outcome outcome = transactions.process(originSiteId, commit);
+            if (outcome instanceof Outcome.Replayed replayed) {
+                prefetcher.recordConflict(replayed.conflictKey());
+            }
+            return outcome;
         }
         switch (message) {
             case Message.Lease lease -> {
@@ -191,16 +195,16 @@ public final class StateMachine {
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
             case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();
-            case Message.Commit _, Message.Barrier _, Message.Command _ -> {}
+            case Message.Commit _, Message.Barrier _, Message.RequestTurn _, Message.Command _ -> {}
         }
-        return Outcome.APPLIED;
+        return Outcome.Applied.INSTANCE;
     }
 
     private Outcome applyLease(int originSiteId, Message.Lease lease) {
         record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
         RequestTable.expire(writer, record);
         if (!lease.needsRowIds()) {
-            return Outcome.APPLIED;
+            return Outcome.Applied.INSTANCE;
         }
         return new Outcome.Block(record.rowIdBlockCount++ * ROW_ID_BLOCK_SIZE + 1, ROW_ID_BLOCK_SIZE);
     }

@@ -36,7 +36,7 @@ final class TransactionProcessor {
         } else {
             outcome = processSteps(commit);
         }
-        boolean isCommitted = outcome instanceof Outcome.Applied || outcome instanceof Outcome.Replayed;
+        boolean isCommitted = outcome.isCommitted();
         if (isCommitted && requestKey != null) {
             RequestTable.recordCommit(writer, record, requestKey);
         }
@@ -71,7 +71,7 @@ final class TransactionProcessor {
         for (int index = 0; index < steps.size(); index++) {
             applyWrites(steps.get(index).writes());
         }
-        return Outcome.APPLIED;
+        return Outcome.Applied.INSTANCE;
     }
 
     private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
@@ -102,7 +102,7 @@ final class TransactionProcessor {
             }
             applyWrites(step.writes());
         }
-        return Outcome.APPLIED;
+        return Outcome.Applied.INSTANCE;
     }
 
     private static Outcome createUnreplayableConflict(Read changedRead) {

@@ -4,7 +4,6 @@ import static dev.ordo.session.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.RequestTable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +161,7 @@ class ClientGuaranteesTest {
 
         assertThat(measure(() -> assertThat(catchError(writer::commit).code()).isEqualTo("40003")))
                 .isLessThan(BOUND);
+        assertThat(reader.resolveRequest("sale-1")).isTrue();
         reader.options = withRequestId("sale-1");
         assertThat(catchError(() -> reader.run(INCREMENT)).code()).isEqualTo("OD001");
         assertThat(cluster.connect(3).run(READ)).containsExactly("1");
@@ -195,7 +195,7 @@ class ClientGuaranteesTest {
     void barsARequestThatWasResolvedInFlight() {
         writer.options = withRequestId("sale-1");
         writer.execute(INCREMENT);
-        cluster.apply(new Message.ResolveRequest(RequestTable.createRequestKey("ordo", "sale-1")));
+        assertThat(reader.resolveRequest("sale-1")).isFalse();
 
         assertThat(catchError(writer::commit).code()).isEqualTo("OD002");
         assertThat(reader.run(READ)).containsExactly("0");

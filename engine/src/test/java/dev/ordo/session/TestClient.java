@@ -93,6 +93,10 @@ final class TestClient extends SystemClient {
         return cluster.await(startCommit());
     }
 
+    boolean resolveRequest(String requestId) {
+        return cluster.await(connection.resolveRequest(requestId));
+    }
+
     void rollback() {
         getTransaction().rollback();
         transaction = null;

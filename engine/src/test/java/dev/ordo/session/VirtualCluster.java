@@ -151,6 +151,9 @@ final class VirtualCluster {
         /** The time that the apply thread takes for each message. */
         long applyNanosPerMessage;
 
+        /** An extra delay of what the site submits. */
+        long submitDelayNanos;
+
         long wallClockOffsetMicros;
         long divergedSeqno;
 
@@ -240,7 +243,7 @@ final class VirtualCluster {
         }
 
         private void sendToSequencer(byte[] payload) {
-            VirtualCluster.this.schedule(LINK_DELAY_NANOS, () -> {
+            VirtualCluster.this.schedule(LINK_DELAY_NANOS + submitDelayNanos, () -> {
                 Entry entry =
                         new Entry(order.size() + 2L, 0, 0, new Payload(id, INCARNATION, ++counter, false, payload));
                 order.add(new OrderedEntry(nowNanos, entry));

@@ -1,0 +1,67 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.storage.Store;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Loads, between optimistic and uniform delivery, the rows that the apply thread would otherwise read from the store.
+ * Certification of a recent snapshot reads none, so it loads only the reads of old snapshots, and the other reads of a
+ * statement that touches a recently conflicted row. It affects only speed. Thread-safe.
+ */
+final class Prefetcher {
+    /** Beyond this many entries, the store's index of recent writes is too full to prove rows unchanged. */
+    private static final long OLD_SNAPSHOT_ENTRY_COUNT = 20_000;
+
+    /** A statement with no more reads than this has read the catalog version and the conflicted row alone. */
+    private static final int MIN_READ_COUNT = 2;
+
+    private static final int CONFLICT_SLOT_COUNT = 1 << 14;
+
+    private final Store store;
+
+    /** The hashes of recently conflicted keys, direct-mapped. A racy read only costs or saves a prefetch. */
+    private final int[] conflictHashes = new int[CONFLICT_SLOT_COUNT];
+
+    Prefetcher(Store store) {
+        this.store = store;
+    }
+
+    void recordConflict(byte[] key) {
+        int hash = computeHash(key);
+        if (conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] != hash) {
+            conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] = hash;
+        }
+    }
+
+    void prefetch(Message.Commit commit, long seqno, int requestGeneration) {
+        if (commit.requestKey() != null) {
+            RequestTable.prefetch(store, requestGeneration, commit.requestKey());
+        }
+        boolean isSnapshotOld = seqno - commit.snapshotSeqno() > OLD_SNAPSHOT_ENTRY_COUNT;
+        for (Step step : commit.steps()) {
+            List<Read> reads = step.reads();
+            if (isSnapshotOld || (step.invocation() != null && reads.size() > MIN_READ_COUNT && hasConflicted(reads))) {
+                for (Read read : reads) {
+                    if (read.isPointRead()) {
+                        store.prefetch(read.key());
+                    }
+                }
+            }
+        }
+    }
+
+    private boolean hasConflicted(List<Read> reads) {
+        for (Read read : reads) {
+            int hash = computeHash(read.key());
+            if (conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] == hash) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int computeHash(byte[] key) {
+        return (int) Hashes.mix(Arrays.hashCode(key));
+    }
+}
