@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,34 @@ final class Attachments {
 
     /** A commit that waits for one site. */
     private record Waiter(long seqno, long deadlineNanos, Runnable release) {}
+
+    /** A commit that waits for all other sites of its client. */
+    private final class VisibilityWait {
+        final long startNanos = scheduler.getNanoTime();
+        final Consumer<Boolean> listener;
+        int remainingSiteCount;
+        boolean isFinished;
+
+        VisibilityWait(int siteCount, Consumer<Boolean> listener) {
+            this.remainingSiteCount = siteCount;
+            this.listener = listener;
+        }
+
+        void releaseSite() {
+            if (--remainingSiteCount == 0) {
+                finish(true);
+            }
+        }
+
+        void finish(boolean isVisible) {
+            if (!isFinished) {
+                isFinished = true;
+                counters.attachmentWaits.increment();
+                counters.attachmentWaitNanos.add(scheduler.getNanoTime() - startNanos);
+                listener.accept(isVisible);
+            }
+        }
+    }
 
     private final int siteId;
     private final Store store;
@@ -168,27 +197,27 @@ final class Attachments {
         leaseEndNanosBySite[originSiteId] = nowNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS;
     }
 
-    /** Runs acknowledge once the client's commit at seqno is visible at every site that may answer the client. */
-    void awaitVisibility(LocalClient client, long seqno, Runnable acknowledge) {
+    /**
+     * Calls listener once: with true when the client's commit at seqno is visible at every site that may answer the
+     * client, or with false if that is still uncertain at deadlineNanos.
+     */
+    void awaitVisibility(LocalClient client, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
         AttachedSites attached = attachedSitesByClient.get(client.identity);
         long otherSites = attached == null ? 0 : attached.sites & ~(1L << siteId);
         if (otherSites == 0) {
-            acknowledge.run();
+            listener.accept(true);
             return;
         }
-        long startNanos = scheduler.getNanoTime();
-        int[] remainingCount = {Long.bitCount(otherSites)};
-        Runnable release = () -> {
-            if (--remainingCount[0] == 0) {
-                counters.attachmentWaits.increment();
-                counters.attachmentWaitNanos.add(scheduler.getNanoTime() - startNanos);
-                acknowledge.run();
-            }
-        };
+        VisibilityWait wait = new VisibilityWait(Long.bitCount(otherSites), listener);
+        boolean mayPassDeadline = false;
         for (long rest = otherSites; rest != 0; rest &= rest - 1) {
             int peerSiteId = Long.numberOfTrailingZeros(rest);
-            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanosBySite[peerSiteId], release));
-            releaseWaiters(peerSiteId, startNanos);
+            mayPassDeadline |= leaseEndNanosBySite[peerSiteId] - deadlineNanos > 0;
+            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanosBySite[peerSiteId], wait::releaseSite));
+            releaseWaiters(peerSiteId, wait.startNanos);
+        }
+        if (mayPassDeadline) {
+            scheduler.schedule(() -> wait.finish(false), Math.max(0, deadlineNanos - wait.startNanos));
         }
     }
 

@@ -76,7 +76,7 @@ final class Committer {
         final ReadGate gate;
         final Message.Commit message;
         final boolean hasPendingWrites;
-        final long deadlineNanos;
+        long deadlineNanos;
         long submitNanos;
 
         PendingCommit(
@@ -124,6 +124,7 @@ final class Committer {
                     abandon(site.lease.isCurrent() ? createDroppedError() : gate.createRefusal(true));
                     return;
                 }
+                deadlineNanos = site.scheduler.getNanoTime() + timeoutNanos;
                 Futures.whenDone(site.submitter.submit(MessageCodec.encodeMessage(last), timeoutNanos), delivery -> {
                     if (!(delivery instanceof Submitter.Applied)) {
                         discardChunks(groupId);
@@ -146,7 +147,8 @@ final class Committer {
                     handleOutcome(applied.seqno(), applied.outcome());
                 }
                 case Submitter.Dropped _ -> abandon(createDroppedError());
-                case Submitter.TimedOut _ -> abandon(createUnknownOutcomeError());
+                case Submitter.TimedOut _ ->
+                    abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
             }
         }
 
@@ -158,15 +160,25 @@ final class Committer {
                 future.completeExceptionally(createConflictError(conflict));
                 return;
             }
-            if (outcome instanceof Outcome.Failed failed) {
-                // A duplicate's error tells the client that its request has committed, so it waits like a commit.
-                site.attachments.awaitVisibility(client, seqno, () -> future.completeExceptionally(failed.error()));
+            SqlException error = outcome instanceof Outcome.Failed failed ? failed.error() : null;
+            // A duplicate's error tells the client that its request has committed, so it waits like a commit.
+            if (error != null && error.state() != SqlState.DUPLICATE_REQUEST) {
+                future.completeExceptionally(error);
                 return;
             }
             if (outcome instanceof Outcome.Replayed replayed) {
                 replaceHeldResults(replayed.results());
             }
-            site.attachments.awaitVisibility(client, seqno, () -> future.complete(seqno));
+            site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
+                if (!isVisible) {
+                    future.completeExceptionally(
+                            createUnknownOutcomeError("cannot confirm it in time at another site of this client"));
+                } else if (error != null) {
+                    future.completeExceptionally(error);
+                } else {
+                    future.complete(seqno);
+                }
+            });
         }
 
         private void replaceHeldResults(List<@Nullable BufferedResult> results) {
@@ -203,12 +215,12 @@ final class Committer {
                     .withTable(key.tableName());
         }
 
-        private SqlException createUnknownOutcomeError() {
+        private SqlException createUnknownOutcomeError(String reason) {
             site.counters.unknownOutcomes.increment();
             return new SqlException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the outcome of the transaction is unknown: site %d lost its majority after the broadcast"
-                                    .formatted(site.config.siteId()))
+                            "the outcome of the transaction is unknown: site %d %s"
+                                    .formatted(site.config.siteId(), reason))
                     .withHint(
                             message.requestKey() != null
                                     ? "Call ordo_resolve_request with its request id at another site."

@@ -40,10 +40,17 @@ public final class Connection implements AutoCloseable {
     public CompletableFuture<Boolean> resolveRequest(String requestId) {
         Message message = new Message.ResolveRequest(RequestTable.createRequestKey(client.getUserName(), requestId));
         Attachments.LocalClient requester = getLocalClient();
+        long deadlineNanos = site.scheduler.getNanoTime() + Submitter.DEFAULT_TIMEOUT_NANOS;
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         Futures.whenDone(site.submitter.submit(message), delivery -> {
             if (delivery instanceof Submitter.Applied(long seqno, Outcome.Answer answer)) {
-                site.attachments.awaitVisibility(requester, seqno, () -> result.complete(answer.value()));
+                site.attachments.awaitVisibility(requester, seqno, deadlineNanos, isVisible -> {
+                    if (isVisible || !answer.value()) {
+                        result.complete(answer.value());
+                    } else {
+                        result.completeExceptionally(Futures.createUnreachableError());
+                    }
+                });
             } else {
                 result.completeExceptionally(Futures.createUnreachableError());
             }

@@ -23,7 +23,7 @@ public final class ClusterRecord {
     /** Chained over every entry's seqno and payload, each transaction's outcome, and the writes of each replay. */
     long digest;
 
-    boolean isReplayEnabled = false;
+    boolean isReplayEnabled = true;
     long requestRetentionSeconds = DEFAULT_REQUEST_RETENTION_SECONDS;
 
     /** New request ids are stored under this number; those of the generation before it are still looked up. */

@@ -84,6 +84,18 @@ class ClientGuaranteesTest {
     }
 
     @Test
+    void keepsTheBoundWhenALateCommitWaitsForACutOffAttachedSite() {
+        cluster.connect(2, "writer").run(READ);
+        writer.execute(INCREMENT);
+        cluster.getSite(2).isInboundBlocked = true;
+        delaySite(1, Duration.ofMillis(2500));
+        cluster.getSite(1).submitDelayNanos = Duration.ofMillis(300).toNanos();
+
+        assertThat(measure(() -> assertThat(catchError(writer::commit).code()).isEqualTo("40003")))
+                .isLessThan(BOUND);
+    }
+
+    @Test
     void detachesAnIdleClient() {
         TestClient writerElsewhere = cluster.connect(2, "writer");
         writerElsewhere.run(READ);

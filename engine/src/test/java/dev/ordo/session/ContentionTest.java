@@ -4,7 +4,6 @@ import static dev.ordo.session.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.statemachine.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +24,7 @@ class ContentionTest {
 
     @BeforeEach
     void createTables() {
-        cluster.apply(new Message.SetReplay(true));
+
         TestClient client = clients.getFirst();
         client.run("CREATE TABLE seats (id int PRIMARY KEY, is_sold boolean NOT NULL DEFAULT false)");
         client.run("CREATE INDEX ON seats (id) WHERE NOT is_sold");

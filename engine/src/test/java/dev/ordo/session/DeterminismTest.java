@@ -135,7 +135,7 @@ class DeterminismTest {
     @Test
     void stopsASiteWhoseStateDiffers() {
         VirtualCluster cluster = new VirtualCluster(3);
-        cluster.apply(new Message.SetReplay(true));
+
         TestClient first = cluster.connect(1);
         TestClient second = cluster.connect(2);
         first.run("CREATE TABLE counters (id int PRIMARY KEY, value int)");

@@ -22,7 +22,7 @@ class ReplayTest {
 
     @BeforeEach
     void createStock() {
-        cluster.apply(new Message.SetReplay(true));
+
         client.run("CREATE TABLE stock (id int PRIMARY KEY, sold int CHECK (sold <= 1000), capacity int, note text)");
         client.run("CREATE TABLE sales (id serial PRIMARY KEY, position int, token text)");
         client.run("INSERT INTO stock VALUES (1, 0, 1000000), (2, 0, 1)");
