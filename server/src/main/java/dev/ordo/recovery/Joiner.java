@@ -10,8 +10,10 @@ import dev.ordo.recovery.TransferProgress.Phase;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -187,18 +189,26 @@ final class Joiner implements AutoCloseable {
         if (usableBytes >= requiredBytes) {
             return;
         }
-        long storeBytes = 0;
-        for (Path file : CheckpointFile.listDirectory(directories.getStore())) {
-            storeBytes +=
-                    StoreFiles.isTableFile(file.toString()) ? file.toFile().length() : 0;
+        if (usableBytes + sumTableFileSizes(directories.getDiscarded()) >= requiredBytes) {
+            StoreDirectories.deleteRecursively(directories.getDiscarded());
+            throw new LocalFailureException("the outdated rows were deleted to make room; trying again");
         }
-        if (usableBytes + storeBytes >= requiredBytes && storeBytes > MIN_SPARE_BYTES) {
+        if (usableBytes + sumTableFileSizes(directories.getStore()) >= requiredBytes
+                && !Files.exists(directories.getDiscarded())) {
             directories.markStoreForDiscard();
-            host.requestRestart("the outdated rows are deleted to make room for a checkpoint");
+            host.requestRestart("the outdated rows must make room for a checkpoint");
         }
         throw new LocalFailureException(
                 "the disk of directory=%s is too small: requiredBytes=%d, usableBytes=%d; free space or enlarge it"
                         .formatted(directories.dataDirectory(), requiredBytes, usableBytes));
+    }
+
+    private static long sumTableFileSizes(Path directory) throws IOException {
+        long sizeBytes = 0;
+        for (Path file : Files.exists(directory) ? CheckpointFile.listDirectory(directory) : List.<Path>of()) {
+            sizeBytes += StoreFiles.isTableFile(file.toString()) ? file.toFile().length() : 0;
+        }
+        return sizeBytes;
     }
 
     private void reportPhase(Phase phase) {

@@ -32,6 +32,11 @@ public record StoreDirectories(Path dataDirectory) {
         return dataDirectory.resolve("received");
     }
 
+    /** Holds a wrong or damaged store until a good one has arrived, in case no other site has one. */
+    Path getDiscarded() {
+        return dataDirectory.resolve("discarded");
+    }
+
     private Path getDiscardMarker() {
         return dataDirectory.resolve("discard-store");
     }
@@ -44,20 +49,24 @@ public record StoreDirectories(Path dataDirectory) {
      */
     public Path prepareStore() throws IOException {
         deleteRecursively(getCheckpoints());
-        if (Files.exists(getDiscardMarker()) || Files.exists(getReceived())) {
+        if (Files.exists(getDiscardMarker())) {
+            if (Files.exists(getStore()) && !Files.exists(getDiscarded())) {
+                Files.move(getStore(), getDiscarded());
+            }
             deleteRecursively(getStore());
             StateFile.syncDirectory(dataDirectory);
-            Files.deleteIfExists(getDiscardMarker());
+            Files.delete(getDiscardMarker());
             StateFile.syncDirectory(dataDirectory);
         }
         if (Files.exists(getReceived())) {
+            deleteRecursively(getDiscarded());
+            deleteRecursively(getStore());
             moveDurably(getReceived(), getStore());
-            deleteRecursively(getIncoming());
         }
         return getStore();
     }
 
-    /** Makes the next start delete the store, so that the site copies a checkpoint. */
+    /** Makes the next start set the store aside, so that the site copies a checkpoint. */
     public void markStoreForDiscard() throws IOException {
         Files.write(getDiscardMarker(), new byte[0]);
         StateFile.syncDirectory(dataDirectory);

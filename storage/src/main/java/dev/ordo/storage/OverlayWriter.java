@@ -127,7 +127,7 @@ final class OverlayWriter implements StoreWriter {
         if (previous.base.seqno != base.seqno || sealing) {
             reclaimer.retire(previous, base.seqno);
         }
-        while (writeBehind.getSealedBytes() > 2 * options.overlayBytes()) {
+        while (writeBehind.getSealedBytes() > 2 * options.overlayBytes() && writeBehind.isWriting()) {
             writeBehind.checkHealthy();
             LockSupport.parkNanos(BACKPRESSURE_POLL_NANOS);
         }

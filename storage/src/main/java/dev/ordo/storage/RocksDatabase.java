@@ -145,7 +145,8 @@ final class RocksDatabase implements AutoCloseable {
     double readCompactionPressure() {
         try {
             if (readProperty("rocksdb.background-errors") > 0) {
-                throw new StorageException("a flush or compaction failed; see " + directory.resolve("LOG"));
+                // A write reports the error that stopped the flushes or compactions, if it has not cleared.
+                db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
             }
             long level0FileCount = Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"));
             return Math.max(
@@ -158,7 +159,7 @@ final class RocksDatabase implements AutoCloseable {
                             RocksResources.PRESSURE_START_COMPACTION_BYTES,
                             RocksResources.PRESSURE_FULL_COMPACTION_BYTES));
         } catch (RocksDBException e) {
-            throw createFailure("read the statistics of", e);
+            throw createFailure("flush or compact", e);
         }
     }
 

@@ -1,5 +1,10 @@
 package dev.ordo.storage;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
@@ -10,6 +15,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
@@ -23,10 +29,25 @@ final class RocksResources implements AutoCloseable {
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
 
     static {
-        RocksDB.loadLibrary();
+        loadLibrary();
     }
 
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
+
+    /** RocksDB deletes its unpacked library only at a clean exit, so each crash would leave a copy behind. */
+    private static void loadLibrary() {
+        try {
+            Path directory = Files.createTempDirectory("ordo-rocksdb");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            } finally {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new StorageException("cannot unpack the RocksDB library into java.io.tmpdir", e);
+        }
+        RocksDB.loadLibrary();
+    }
 
     <T extends AbstractNativeReference> T register(T resource) {
         resources.push(resource);

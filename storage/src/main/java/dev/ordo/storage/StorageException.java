@@ -1,5 +1,9 @@
 package dev.ordo.storage;
 
+import com.google.common.base.Throwables;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
 /** A local failure of the store, such as an I/O error or a checksum mismatch. It is never a transaction's result. */
 public final class StorageException extends RuntimeException {
     public StorageException(String message) {
@@ -8,5 +12,13 @@ public final class StorageException extends RuntimeException {
 
     public StorageException(String message, Throwable cause) {
         super(message + ": " + cause.getMessage(), cause);
+    }
+
+    /** Returns whether the stored data is damaged, so that opening the same files again cannot help. */
+    public boolean isCorruption() {
+        return Throwables.getCausalChain(this).stream()
+                .anyMatch(cause -> cause instanceof RocksDBException failure
+                        && failure.getStatus() != null
+                        && failure.getStatus().getCode() == Status.Code.Corruption);
     }
 }

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
@@ -12,10 +11,6 @@ import org.rocksdb.SstFileReader;
 public final class StoreFiles {
     /** For a store that a command opens briefly, outside a running site. */
     public static final StoreOptions OFFLINE_OPTIONS = StoreOptions.createDefault(8 << 20);
-
-    static {
-        RocksDB.loadLibrary();
-    }
 
     private StoreFiles() {}
 
@@ -49,8 +44,8 @@ public final class StoreFiles {
 
     /** Checks the checksum of every block of the table {@code file}. */
     public static void verifyTableFile(Path file) {
-        try (Options options = new Options();
-                SstFileReader reader = new SstFileReader(options)) {
+        try (RocksResources resources = new RocksResources()) {
+            SstFileReader reader = resources.register(new SstFileReader(resources.register(new Options())));
             reader.open(file.toString());
             reader.verifyChecksum();
         } catch (RocksDBException e) {

@@ -70,6 +70,12 @@ final class WriteBehind implements Runnable {
         return sealedBytes.get();
     }
 
+    /** Returns whether a generation is ready for RocksDB, so that the sealed bytes will fall without the writer. */
+    boolean isWriting() {
+        Generation oldest = sealed.peek();
+        return oldest != null && oldest.getLastSeqno() <= durableLogSeqno.get();
+    }
+
     long getFlushedSeqno() {
         return flushedSeqno;
     }

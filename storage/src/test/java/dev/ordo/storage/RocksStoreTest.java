@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Longs;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +77,44 @@ class RocksStoreTest {
             assertThat(store.getWriter().get(key, ReadMode.NON_BLOCKING).value())
                     .containsExactly(42);
             assertThat(store.getStatistics().rocksGetCount()).isEqualTo(getCount);
+        }
+    }
+
+    @Test
+    void reportsADamagedOrMissingFileAsCorruption() throws IOException {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            byte[] value = new byte[100_000];
+            new Random(1).nextBytes(value);
+            writeEntry(store, 1, value);
+            store.advanceDurableLogSeqno(1);
+        }
+        File tableFile = directory
+                .resolve("store")
+                .toFile()
+                .listFiles(file -> file.getName().endsWith(".sst") && file.length() > 100_000)[0];
+        try (RandomAccessFile file = new RandomAccessFile(tableFile, "rw")) {
+            file.seek(50_000);
+            file.writeLong(0);
+        }
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            assertCorruption(() -> store.prefetch(Longs.toByteArray(1)));
+        }
+        Files.delete(tableFile.toPath());
+        assertCorruption(() -> openStore("store", Duration.ZERO));
+    }
+
+    private static void assertCorruption(ThrowingCallable operation) {
+        assertThatThrownBy(operation)
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        e -> assertThat(e.isCorruption()).isTrue());
+    }
+
+    @Test
+    void publishesAnEntryLargerThanTheOverlayBeforeItsLogIsReportedDurable() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            writeEntry(store, 1, new byte[3 << 20]);
+            assertThat(store.getPublishedSeqno()).isEqualTo(1);
         }
     }
 
