@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.Broadcast;
 import dev.ordo.broadcast.Channel;
@@ -12,8 +13,12 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.transport.Lane;
 import dev.ordo.transport.Transport;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,20 +88,24 @@ final class PeerNetwork implements Network, AutoCloseable {
         protocolThread.post(_ -> transport.send(peerId, Lane.CONTROL, topic, message));
     }
 
-    /** Makes the sites reachable. An address in the configuration file takes precedence over the replicated one. */
     @Override
     public void updateConfiguration(Configuration members) {
-        for (Configuration.Site member : members.sites()) {
-            SiteAddress address = configuration.getSites().stream()
-                    .filter(site -> site.id() == member.id())
-                    .findAny()
-                    .orElseGet(() -> SiteAddress.parse(member.id(), member.descriptor()));
-            configuration
-                    .get(Setting.PEER_PROXY)
-                    .ifPresentOrElse(
-                            proxy -> transport.putPeer(member.id(), proxy.getHost(), proxy.getPort()),
-                            () -> transport.putPeer(member.id(), address.host(), address.peerPort()));
+        members.sites().forEach(member -> transport.putPeer(member.id(), listAddresses(member)));
+    }
+
+    /** Either address may be the current one: a site is replaced through the order, but moved by editing files. */
+    private List<InetSocketAddress> listAddresses(Configuration.Site member) {
+        Optional<HostAndPort> proxy = configuration.get(Setting.PEER_PROXY);
+        if (proxy.isPresent()) {
+            return List.of(InetSocketAddress.createUnresolved(
+                    proxy.get().getHost(), proxy.get().getPort()));
         }
+        return Stream.concat(
+                        Stream.of(SiteAddress.parse(member.id(), member.descriptor())),
+                        configuration.getSites().stream().filter(site -> site.id() == member.id()))
+                .map(site -> InetSocketAddress.createUnresolved(site.host(), site.peerPort()))
+                .distinct()
+                .toList();
     }
 
     private void receiveMessage(int peerId, int topic, byte[] message) {

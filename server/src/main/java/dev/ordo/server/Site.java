@@ -19,9 +19,9 @@ import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
-import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.Engine;
 import dev.ordo.session.EngineConfig;
+import dev.ordo.session.HotRow;
 import dev.ordo.session.client.ClientSessionFactory;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
@@ -218,12 +218,8 @@ final class Site implements SiteMonitor.Source {
         return logStore.getWriteFailure().orElse(transfer == null ? null : transfer.format());
     }
 
-    @Override
-    public List<SiteStatus.HotRow> getHotRows() {
-        return engine.getHotRows(HOT_ROW_COUNT).stream()
-                .map(row -> new SiteStatus.HotRow(
-                        row.tableName(), row.keyText(), row.replayCount(), row.abortCount() + row.earlyAbortCount()))
-                .toList();
+    List<HotRow> getHotRows() {
+        return engine.getHotRows(HOT_ROW_COUNT);
     }
 
     @Override

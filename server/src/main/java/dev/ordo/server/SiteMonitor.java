@@ -52,8 +52,6 @@ final class SiteMonitor implements AutoCloseable {
         String describeCondition();
 
         SiteMeasurements collectMeasurements();
-
-        List<SiteStatus.HotRow> getHotRows();
     }
 
     private record ReceivedReport(byte[] json, long receiptNanos) {}
@@ -105,8 +103,7 @@ final class SiteMonitor implements AutoCloseable {
                 status.view(),
                 status.appliedSeqno(),
                 getMembers(status),
-                describeViews(status),
-                source.getHotRows());
+                describeViews(status));
     }
 
     List<Member> getMembers(BroadcastStatus status) {

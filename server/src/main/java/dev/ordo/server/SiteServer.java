@@ -7,8 +7,10 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.AdminServer;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
+import dev.ordo.session.HotRow;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -60,6 +62,7 @@ public final class SiteServer implements AutoCloseable {
                 configuration.getAdminListenAddress(),
                 configuration.getSecurityFiles(),
                 this::getStatus,
+                this::getHotRows,
                 this::isLive,
                 metrics.getRegistry());
         serverCloser.register(adminServer::close);
@@ -109,6 +112,11 @@ public final class SiteServer implements AutoCloseable {
         return current == null
                 ? SiteStatus.createStarting(address.id(), address.name())
                 : current.getMonitor().getStatus();
+    }
+
+    private List<HotRow> getHotRows() {
+        Site current = site;
+        return current == null ? List.of() : current.getHotRows();
     }
 
     private boolean isLive() {

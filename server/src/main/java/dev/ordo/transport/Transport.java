@@ -16,6 +16,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketAddress;
@@ -79,7 +80,7 @@ public final class Transport implements BulkTransport, Closeable {
             .maximumSize(256)
             .expireAfterWrite(Duration.ofMinutes(1))
             .build();
-    private final Map<Integer, InetSocketAddress> peerAddresses = new ConcurrentHashMap<>();
+    private final Map<Integer, List<InetSocketAddress>> peerAddresses = new ConcurrentHashMap<>();
     private final Set<Integer> dialedPeerIds = new HashSet<>();
     private final AtomicReferenceArray<@Nullable LaneConnection> connections =
             new AtomicReferenceArray<>((MAX_SITE_ID + 1) * LANES.length);
@@ -128,12 +129,16 @@ public final class Transport implements BulkTransport, Closeable {
         connectorThreads.execute(this::acceptConnections);
     }
 
-    /** Adds a peer, or changes where it is dialed. The host is resolved at each attempt. Thread-safe. */
-    public synchronized void putPeer(int peerId, String host, int port) {
+    /**
+     * Adds a peer, or changes where it is dialed. Thread-safe.
+     *
+     * @param addresses tried in turn; each host is resolved at each attempt
+     */
+    public synchronized void putPeer(int peerId, List<InetSocketAddress> addresses) {
         if (peerId == localId || connectorThreads.isShutdown()) {
             return;
         }
-        peerAddresses.put(peerId, InetSocketAddress.createUnresolved(host, port));
+        peerAddresses.put(peerId, List.copyOf(addresses));
         if (peerId < localId && dialedPeerIds.add(peerId)) {
             for (Lane lane : LANES) {
                 connectorThreads.execute(() -> maintainConnection(peerId, lane));
@@ -186,7 +191,7 @@ public final class Transport implements BulkTransport, Closeable {
     @Override
     public BulkChannel openChannel(int peerId, Duration timeout) throws IOException {
         NettyBulkChannel bulkChannel = new NettyBulkChannel(peerId);
-        SocketChannel socket = connector.dialPeer(resolveAddress(peerId), peerId, Preamble.BULK_CHANNEL);
+        SocketChannel socket = dialPeer(peerId, Preamble.BULK_CHANNEL);
         channels.add(connector.secureConnection(
                 socket, peerId, true, backgroundLoops.next(), timeout, bulkChannel::addHandlers));
         return bulkChannel;
@@ -197,16 +202,17 @@ public final class Transport implements BulkTransport, Closeable {
         bulkHandler = handler;
     }
 
-    private InetSocketAddress resolveAddress(int peerId) throws IOException {
-        InetSocketAddress address = peerAddresses.get(peerId);
-        if (address == null) {
-            throw new IOException("the address of site %d is unknown".formatted(peerId));
+    private SocketChannel dialPeer(int peerId, int channel) throws IOException {
+        IOException failure = new IOException("the address of site %d is unknown".formatted(peerId));
+        for (InetSocketAddress address : peerAddresses.getOrDefault(peerId, List.of())) {
+            try {
+                InetAddress host = InetAddress.getByName(address.getHostString());
+                return connector.dialPeer(new InetSocketAddress(host, address.getPort()), peerId, channel);
+            } catch (IOException exception) {
+                failure = exception;
+            }
         }
-        InetSocketAddress resolvedAddress = new InetSocketAddress(address.getHostString(), address.getPort());
-        if (resolvedAddress.isUnresolved()) {
-            throw new IOException("cannot resolve the host '%s'".formatted(address.getHostString()));
-        }
-        return resolvedAddress;
+        throw failure;
     }
 
     private void maintainConnection(int peerId, Lane lane) {
@@ -214,7 +220,7 @@ public final class Transport implements BulkTransport, Closeable {
             while (listener.isOpen()) {
                 Duration delay = REDIAL_DELAY;
                 try {
-                    SocketChannel socket = connector.dialPeer(resolveAddress(peerId), peerId, lane.getChannel());
+                    SocketChannel socket = dialPeer(peerId, lane.getChannel());
                     establishLane(socket, peerId, lane, true).closeFuture().await();
                 } catch (IOException exception) {
                     if (exception instanceof ProtocolException || exception.getCause() instanceof SSLException) {

@@ -41,6 +41,13 @@ class TransportTest {
     private record Message(int peerId, int topic, byte[] bytes) {}
 
     private record Node(Transport transport, EventLoop eventLoop, int port, List<Message> messages) {
+        /** The first address is out of date. */
+        List<InetSocketAddress> listAddresses() {
+            return List.of(
+                    InetSocketAddress.createUnresolved("127.0.0.1", TestSites.findFreePort()),
+                    InetSocketAddress.createUnresolved("127.0.0.1", port));
+        }
+
         void send(int peerId, Lane lane, int topic, byte[] message) {
             eventLoop.execute(() -> {
                 transport.send(peerId, lane, topic, message);
@@ -122,7 +129,7 @@ class TransportTest {
                 cluster.getConfiguration(3).loadPeerSecurity())) {
             Node impostor = startNode(2, security);
             long refusedCount = first.transport().getCounters().getRefusedConnectionCount();
-            impostor.transport().putPeer(1, "127.0.0.1", first.port());
+            impostor.transport().putPeer(1, first.listAddresses().subList(1, 2));
             assertThatThrownBy(
                             () -> impostor.transport().openChannel(1, TIMEOUT).receive(TIMEOUT))
                     .isInstanceOf(IOException.class);
@@ -182,8 +189,8 @@ class TransportTest {
     }
 
     private static void connectNodes(Node first, Node second) {
-        first.transport().putPeer(2, "127.0.0.1", second.port());
-        second.transport().putPeer(1, "127.0.0.1", first.port());
+        first.transport().putPeer(2, second.listAddresses());
+        second.transport().putPeer(1, first.listAddresses());
         await().atMost(TIMEOUT)
                 .until(() ->
                         first.transport().isConnected(2) && second.transport().isConnected(1));

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Exclusive access to a site's data directory: {@code identity}, {@code vote}, {@code log/} and the store. */
 public final class DataDirectory implements Closeable {
@@ -32,6 +33,8 @@ public final class DataDirectory implements Closeable {
     public static DataDirectory open(SiteConfiguration configuration) throws IOException {
         Path path = configuration.getDataDirectory();
         PrivateFiles.createDirectories(path);
+        // An operator may have created it, as a mount point. It holds all rows and the password verifiers.
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
         DataDirectory directory = new DataDirectory(
                 path, FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.ordo.server.config.SecurityFiles;
+import dev.ordo.session.HotRow;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -34,6 +36,12 @@ public final class AdminServer implements AutoCloseable {
     public static final String USER = "monitor";
     private static final String TEXT = "text/plain; charset=utf-8";
 
+    static {
+        // The JDK's server has no other way to bound its connections, and with them its threads.
+        System.setProperty("jdk.httpserver.maxConnections", "256");
+        System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    }
+
     private record Response(int statusCode, String contentType, byte[] body) {
         static Response createText(int statusCode, String text) {
             return new Response(statusCode, TEXT, (text + "\n").getBytes(StandardCharsets.UTF_8));
@@ -41,21 +49,26 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private final Supplier<SiteStatus> status;
+    private final Supplier<List<HotRow>> hotRows;
     private final BooleanSupplier isLive;
     private final PrometheusRegistry registry;
     private final boolean isLoopback;
     private final HttpServer server;
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    /** Platform threads: on a stalled disk, a native read would pin the carriers that the transport needs. */
+    private final ExecutorService executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("ordo-http").factory());
 
     /** Binds {@code address} and starts to serve. */
     public AdminServer(
             InetSocketAddress address,
             SecurityFiles files,
             Supplier<SiteStatus> status,
+            Supplier<List<HotRow>> hotRows,
             BooleanSupplier isLive,
             PrometheusRegistry registry)
             throws IOException {
         this.status = status;
+        this.hotRows = hotRows;
         this.isLive = isLive;
         this.registry = registry;
         isLoopback = address.getAddress().isLoopbackAddress();
@@ -129,6 +142,7 @@ public final class AdminServer implements AutoCloseable {
                 yield Response.createText(state == SiteState.ACTIVE ? 200 : 503, state.getLabel());
             }
             case "/status" -> new Response(200, "application/json", StatusJson.encode(status.get()));
+            case "/hot-rows" -> new Response(200, "application/json", StatusJson.encode(hotRows.get()));
             case "/metrics" -> {
                 ByteArrayOutputStream output = new ByteArrayOutputStream();
                 PrometheusTextFormatWriter.create().write(output, registry.scrape());
@@ -138,7 +152,8 @@ public final class AdminServer implements AutoCloseable {
             case "/page.js" -> readResource("page.js", "text/javascript; charset=utf-8");
             case "/page.css" -> readResource("page.css", "text/css; charset=utf-8");
             case null, default ->
-                Response.createText(404, "the paths are /, /status, /metrics, /health/live and /health/ready");
+                Response.createText(
+                        404, "the paths are /, /status, /hot-rows, /metrics, /health/live and /health/ready");
         };
     }
 

@@ -19,8 +19,7 @@ public record SiteStatus(
         long view,
         long appliedSeqno,
         List<Member> sites,
-        List<ViewChange> recentViews,
-        List<HotRow> hotRows) {
+        List<ViewChange> recentViews) {
     /**
      * A site of the configuration.
      *
@@ -45,11 +44,8 @@ public record SiteStatus(
     /** A view entry of the order, and the explanation that the log gives for it. */
     public record ViewChange(long seqno, long view, String description) {}
 
-    /** A row with many conflicts. */
-    public record HotRow(String table, String key, long replayCount, long abortCount) {}
-
     /** Returns the status of a site that has not opened its files yet. */
     public static SiteStatus createStarting(int id, String name) {
-        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, List.of(), List.of(), List.of());
+        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, List.of(), List.of());
     }
 }

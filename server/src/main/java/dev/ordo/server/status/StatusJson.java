@@ -15,7 +15,7 @@ public final class StatusJson {
 
     private StatusJson() {}
 
-    public static byte[] encode(Record value) {
+    public static byte[] encode(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);
         } catch (JsonProcessingException exception) {

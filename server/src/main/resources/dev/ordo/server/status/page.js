@@ -105,17 +105,30 @@ function renderStatus(status) {
     createNumberCell(site.report?.commit_p99_millis || undefined),
     createCell(site.report?.detail ?? (site.relay_id ? `relayed by site ${site.relay_id}` : "")),
   ]));
-  renderTable("hot-rows", status.hot_rows.slice(0, MAX_LIST_ROWS).map((row) =>
-    [createCell(row.table), createCell(row.key), createNumberCell(row.replay_count), createNumberCell(row.abort_count)]));
   renderTable("views", status.recent_views.slice(-MAX_LIST_ROWS).reverse().map((change) =>
     [createNumberCell(change.view), createNumberCell(change.seqno), createCell(change.description)]));
 }
 
+function renderHotRows(rows) {
+  renderTable("hot-rows", rows.slice(0, MAX_LIST_ROWS).map((row) => [
+    createCell(row.table_name),
+    createCell(row.key_text),
+    createNumberCell(row.replay_count),
+    createNumberCell(row.abort_count + row.early_abort_count),
+  ]));
+}
+
+async function fetchJson(path) {
+  // Unlike the document's URL, the location has no credentials, which fetch refuses.
+  const response = await fetch(new URL(path, location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  return response.json();
+}
+
 async function pollStatus() {
   try {
-    // Unlike the document's URL, the location has no credentials, which fetch refuses.
-    const response = await fetch(new URL("status", location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-    renderStatus(await response.json());
+    renderStatus(await fetchJson("status"));
+    // Naming the rows may read a stalled disk, which must not hide the status.
+    renderHotRows(await fetchJson("hot-rows").catch(() => []));
     document.body.classList.remove("stale");
   } catch (error) {
     renderSummary(`This site does not answer (${error.message}). The values below are out of date.`, "failed");
