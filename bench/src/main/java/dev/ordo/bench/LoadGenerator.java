@@ -30,6 +30,8 @@ public final class LoadGenerator {
     private final List<SiteClient> clients = new ArrayList<>();
     private final List<Worker> workers = new ArrayList<>();
 
+    private volatile boolean isStopRequested;
+
     public LoadGenerator(RunSettings settings, PrintStream progress) {
         this.settings = settings;
         this.progress = progress;
@@ -66,6 +68,11 @@ public final class LoadGenerator {
             thread.join();
         }
         return run.createResult(clients);
+    }
+
+    /** Makes {@link #run} end its measured period within 2 s, and return its result. Any thread may call it. */
+    public void stop() {
+        isStopRequested = true;
     }
 
     private DataSet readDataSet() throws SQLException {
@@ -154,9 +161,12 @@ public final class LoadGenerator {
 
     /** Each line covers the arrivals of the second before the last, so that nearly all have their answer. */
     private void reportProgress(Run run, IntConsumer secondListener) {
-        for (int second = -settings.warmUpSeconds(); second <= settings.durationSeconds(); second++) {
+        for (int second = -settings.warmUpSeconds(); second <= run.getEndSecond(); second++) {
             run.waitUntil(TimeUnit.SECONDS.toNanos(settings.warmUpSeconds() + second));
             secondListener.accept(second);
+            if (isStopRequested) {
+                run.endEarly();
+            }
             if (second - 2 >= -settings.warmUpSeconds()) {
                 progress.println(Report.formatSecond(second - 2, run.getUpdatesOfSecond(second - 2)));
             }

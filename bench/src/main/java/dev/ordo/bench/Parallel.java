@@ -8,11 +8,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 
 /** Runs database tasks concurrently. */
-final class Parallel {
+public final class Parallel {
     private Parallel() {}
 
     /** Returns the results in the order of {@code tasks}, or throws the first task's failure once all have ended. */
-    static <T> List<T> callAll(int threadCount, List<? extends Callable<T>> tasks)
+    public static <T> List<T> callAll(int threadCount, List<? extends Callable<T>> tasks)
             throws SQLException, InterruptedException {
         try (var executor = Executors.newFixedThreadPool(threadCount)) {
             var results = new ArrayList<T>();

@@ -24,15 +24,31 @@ final class Run {
     private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
     private final Map<String, Long> anomalyCounts = new ConcurrentHashMap<>();
     private volatile long startNanos;
+    /** Arrivals from this second of the measured period on are dropped. It only falls. */
+    private volatile int endSecond;
 
     Run(RunSettings settings, DataSet dataSet) {
         this.settings = settings;
         this.dataSet = dataSet;
+        this.endSecond = settings.durationSeconds();
         this.keys = new KeyChooser(dataSet, settings.workload(), settings.hotRowCount());
     }
 
     void startClockAfter(long delayMillis) {
         startNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    }
+
+    /** Ends the measured period with its current second. */
+    synchronized void endEarly() {
+        endSecond = Math.clamp(TimeUnit.NANOSECONDS.toSeconds(toMeasuredNanos(getElapsedNanos())) + 1, 1, endSecond);
+    }
+
+    int getEndSecond() {
+        return endSecond;
+    }
+
+    boolean isBeforeEnd(long elapsedNanos) {
+        return toMeasuredNanos(elapsedNanos) < TimeUnit.SECONDS.toNanos(endSecond);
     }
 
     long getElapsedNanos() {
@@ -80,14 +96,14 @@ final class Run {
         var statisticsBySite = new TreeMap<Integer, Map<RequestType, Statistics>>();
         var longestStallMillisBySite = new TreeMap<Integer, Long>();
         for (SiteClient client : clients) {
-            client.recordCommitTime(TimeUnit.SECONDS.toNanos(settings.durationSeconds()));
+            client.recordCommitTime(TimeUnit.SECONDS.toNanos(endSecond));
             statisticsBySite.put(client.site, client.statistics);
             longestStallMillisBySite.put(client.site, client.getLongestStallMillis());
         }
         return new RunResult(
                 RunResult.FORMAT_VERSION,
                 settings.workload(),
-                settings.durationSeconds(),
+                endSecond,
                 statisticsBySite,
                 updatesBySecond,
                 longestStallMillisBySite,

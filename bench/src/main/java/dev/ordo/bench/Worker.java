@@ -41,8 +41,9 @@ final class Worker implements Runnable {
 
     @Override
     public void run() {
-        long arrivalNanos;
-        while ((arrivalNanos = schedule.takeNextArrival()) != ArrivalSchedule.END) {
+        for (long arrivalNanos = schedule.takeNextArrival();
+                run.isBeforeEnd(arrivalNanos);
+                arrivalNanos = schedule.takeNextArrival()) {
             run.waitUntil(arrivalNanos);
             process(requests.get(), arrivalNanos);
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Names the sites that a benchmark command uses, and where its results are. */
-final class TargetOptions {
+public final class TargetOptions {
     @Option(names = "--data-dir", paramLabel = "DIR", description = "A local cluster: all its sites, and its password.")
     @Nullable
     Path clusterDirectory;
@@ -33,7 +33,7 @@ final class TargetOptions {
     @Nullable
     Path resultDirectory;
 
-    List<Endpoint> getEndpoints(boolean failsOver) throws IOException {
+    public List<Endpoint> getEndpoints(boolean failsOver) throws IOException {
         if (urls.isEmpty() == (clusterDirectory == null)) {
             throw new IllegalArgumentException("name the sites with either --data-dir or --url");
         }
@@ -44,7 +44,7 @@ final class TargetOptions {
         return urls.stream().map(url -> new Endpoint(url, user, password)).toList();
     }
 
-    Path getResultDirectory() {
+    public Path getResultDirectory() {
         return resultDirectory != null
                 ? resultDirectory
                 : Objects.requireNonNullElse(clusterDirectory, Path.of("")).resolve("bench-results");

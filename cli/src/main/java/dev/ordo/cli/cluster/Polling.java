@@ -4,17 +4,17 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** Waits for a condition in another process. */
-final class Polling {
+public final class Polling {
     private static final Duration INTERVAL = Duration.ofMillis(10);
 
-    interface Condition {
+    public interface Condition {
         boolean isMet() throws IOException, InterruptedException;
     }
 
     private Polling() {}
 
     /** Returns false if {@code timeout} passes first. */
-    static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
+    public static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (!condition.isMet()) {
             long elapsedNanos = System.nanoTime() - startNanos;
