@@ -1,0 +1,113 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Another client commits between a transaction's first execution and its commit, which forces a replay. */
+class HeldResultTest extends ServerFixture {
+    private static final String SELL = "UPDATE seats SET sold = sold + 1 WHERE id = 1 RETURNING sold";
+
+    @BeforeEach
+    void enableReplay() throws IOException {
+        client.queryRows("SELECT ordo_set_replay(true)");
+    }
+
+    /** Sends the buffered messages, and adds 100 to {@code sold} once their statements have run. */
+    private void commitConflictAfter(int statementCount) throws IOException {
+        long expectedCount = server.server.getStatistics().statementCount() + statementCount;
+        client.send();
+        await().until(() -> server.server.getStatistics().statementCount() == expectedCount);
+        otherClient.queryRows("UPDATE seats SET sold = sold + 100");
+    }
+
+    @Test
+    void autocommitStatementReturnsTheReplayedRow() throws IOException {
+        client.pipeline(SELL);
+        commitConflictAfter(1);
+        assertThat(client.input.available()).isZero();
+        assertThat(client.sync()).containsExactly("1", "2", "D:101", "C:UPDATE 1", "Z:I");
+    }
+
+    @Test
+    void pipelineThatEndsInCommitReturnsAllReplayedResultsBeforeItContinues() throws IOException {
+        client.pipeline("BEGIN")
+                .pipeline(SELL)
+                .pipeline("SELECT id FROM seats WHERE sold > 50")
+                .pipeline(SELL);
+        commitConflictAfter(4);
+        assertThat(client.pipeline("COMMIT").pipeline("SELECT sold FROM seats").sync())
+                .filteredOn(message -> message.length() > 1)
+                .containsExactly(
+                        "C:BEGIN",
+                        "D:101",
+                        "C:UPDATE 1",
+                        "D:1",
+                        "C:SELECT 1",
+                        "D:102",
+                        "C:UPDATE 1",
+                        "C:COMMIT",
+                        "D:102",
+                        "C:SELECT 1",
+                        "Z:I");
+    }
+
+    @Test
+    void simpleQueryThatEndsInCommitReturnsTheReplayedRow() throws IOException {
+        client.queryRows("BEGIN; SELECT id FROM seats WHERE id = 1");
+        commitConflictAfter(0);
+        assertThat(client.query(SELL + "; COMMIT")).containsExactly("T:sold", "D:101", "C:UPDATE 1", "C:COMMIT", "Z:I");
+    }
+
+    @Test
+    void flushMakesTheResultReceived() throws IOException {
+        assertThat(client.pipeline(SELL).add('H').readUntil("C:")).contains("D:1");
+        commitConflictAfter(0);
+        assertThat(client.sync()).containsExactly("E:40001", "Z:I");
+    }
+
+    @Test
+    void syncInsideABlockMakesTheResultReceived() throws IOException {
+        assertThat(client.pipeline("BEGIN").pipeline(SELL).sync()).contains("D:1", "Z:T");
+        commitConflictAfter(0);
+        assertThat(client.query("COMMIT")).containsExactly("E:40001", "Z:I");
+    }
+
+    @Test
+    void receivedRowCountSurvivesReplay() throws IOException {
+        client.queryRows("BEGIN; UPDATE seats SET sold = sold + 1 WHERE id = 1");
+        commitConflictAfter(0);
+        assertThat(client.query("COMMIT")).containsExactly("C:COMMIT", "Z:I");
+        assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly("101");
+    }
+
+    @Test
+    void fullBufferMakesTheResultReceived() throws IOException {
+        List<String> messages = client.pipeline(SELL + ", repeat('x', 200000)").readUntil("D:");
+        assertThat(messages.getLast()).startsWith("D:1|xxx");
+        commitConflictAfter(0);
+        assertThat(client.sync()).containsExactly("E:40001", "Z:I");
+    }
+
+    @Test
+    void replayedErrorTakesThePlaceOfTheResult() throws IOException {
+        client.queryRows("ALTER TABLE seats ADD CHECK (sold <= 100)");
+        client.pipeline(SELL);
+        commitConflictAfter(1);
+        assertThat(client.sync()).containsExactly("1", "2", "E:23514", "Z:I");
+    }
+
+    @Test
+    void replayedResultObeysTheRowLimit() throws IOException {
+        client.pipeline(SELL)
+                .parse("", "SELECT n FROM seats, generate_series(1, sold) n")
+                .bind("", "")
+                .execute("", 2);
+        commitConflictAfter(2);
+        assertThat(client.sync()).endsWith("1", "2", "D:1", "D:2", "s", "Z:I");
+    }
+}

@@ -1,0 +1,95 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SettingsTest extends ServerFixture {
+    @Test
+    void changesAreReportedAndFollowTheirTransaction() throws IOException {
+        assertThat(client.query("SET TIME ZONE 'europe/berlin'"))
+                .containsExactly("C:SET", "S:TimeZone=Europe/Berlin", "Z:I");
+        assertThat(client.queryRows("SELECT '2030-01-01 12:00Z'::timestamptz"))
+                .containsExactly("2030-01-01 13:00:00+01");
+        client.queryRows("BEGIN; SET statement_timeout = 90000; SET LOCAL statement_timeout = '2h'");
+        assertThat(client.queryRows("SHOW statement_timeout; COMMIT; SHOW statement_timeout"))
+                .containsExactly("2h", "90s");
+        assertThat(client.queryRows("BEGIN; RESET ALL; ROLLBACK; SHOW statement_timeout"))
+                .containsExactly("90s");
+        assertThat(client.query("DISCARD ALL")).containsExactly("C:DISCARD ALL", "S:TimeZone=UTC", "Z:I");
+    }
+
+    @Test
+    void startupOptionsAreWhatResetRestores() throws IOException {
+        try (WireClient configured = server.openSocket()) {
+            configured.logIn(
+                    "ordo", TestServer.PASSWORD, Map.of("options", "-c ordo.read_mode=strict --ordo.client-id=a\\ b"));
+            assertThat(configured.queryRows(
+                            "SET ordo.read_mode = stale; RESET ALL; SHOW ordo.read_mode; SHOW ordo.client_id"))
+                    .containsExactly("strict", "a b");
+        }
+    }
+
+    @Test
+    void invalidSettingsAreRefused() throws IOException {
+        assertThat(client.query("SET ordo.readmode = strict")).startsWith("E:42704");
+        assertThat(client.query("SET ordo.read_mode = fast")).startsWith("E:22023");
+        assertThat(client.query("SET ordo.seqno = 1")).startsWith("E:55P02");
+        assertThat(client.query("SET DateStyle = German")).startsWith("E:0A000");
+        assertThat(client.query("SET statement_timeout = -1")).startsWith("E:22023");
+    }
+
+    @Test
+    void searchPathKeepsQuotedNames() throws IOException {
+        client.queryRows(
+                "CREATE SCHEMA \"A, b\"; CREATE TABLE \"A, b\".seats (other int); SET search_path = 'A, b', public");
+        assertThat(client.query("SHOW search_path; TABLE seats")).contains("D:\"A, b\", public", "T:other");
+    }
+
+    @Test
+    void requestIdAppliesToTheNextTransactionOnly() throws IOException {
+        String sell = "UPDATE seats SET sold = sold + 1";
+        client.queryRows("SET ordo.request_id = 'sale-1'");
+        client.parse("sell", sell).sync();
+        assertThat(client.bind("", "sell").execute("", 0).sync()).contains("C:UPDATE 1");
+        assertThat(client.queryRows("SHOW ordo.request_id")).containsExactly("");
+        assertThat(otherClient.query("BEGIN; SET ordo.request_id = 'sale-1'; " + sell))
+                .contains("E:OD001");
+        client.queryRows("SELECT set_config('ordo.request_id', 'sale-1', false)");
+        assertThat(client.query(sell)).contains("E:OD001");
+        assertThat(client.queryRows(sell + " RETURNING sold")).containsExactly("2");
+    }
+
+    @Test
+    void requestIdAfterTheFirstWriteIsRefused() throws IOException {
+        assertThat(client.query("DELETE FROM seats; SET ordo.request_id = 'late'"))
+                .endsWith("E:25001", "Z:I");
+        assertThat(client.queryRows("SELECT count(*) FROM seats")).containsExactly("1");
+    }
+
+    @Test
+    void seqnoCoversTheLastCommit() throws IOException {
+        long before = Long.parseLong(client.queryRows("SHOW ordo.seqno").getFirst());
+        client.queryRows("UPDATE seats SET sold = 7");
+        String after = client.queryRows("SHOW ordo.seqno").getFirst();
+        assertThat(Long.parseLong(after)).isGreaterThan(before);
+        assertThat(otherClient.queryRows("SET ordo.min_seqno = " + after + "; SELECT sold FROM seats"))
+                .containsExactly("7");
+    }
+
+    @Test
+    void setRoleNeedsMembership() throws IOException {
+        client.queryRows("CREATE USER clerk PASSWORD 'secret'");
+        assertThat(client.query("SET ROLE clerk; TABLE seats")).contains("E:42501");
+        try (WireClient clerk = server.openSocket()) {
+            assertThat(clerk.logIn("clerk", "secret", Map.of())).contains("S:is_superuser=off", "Z:I");
+            assertThat(clerk.query("SET ROLE ordo")).startsWith("E:42501");
+            assertThat(clerk.query("SELECT set_config('role', 'ordo', false)")).contains("E:42501");
+        }
+        try (WireClient clerk = server.openSocket()) {
+            assertThat(clerk.logIn("clerk", "secret", Map.of("role", "ordo"))).endsWith("E:42501", "EOF");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.ordo.pgwire;
+
+import dev.ordo.session.LocalEngine;
+import dev.ordo.session.client.ClientSessionFactory;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+
+/** A listener with one event loop and two workers, in front of a single in-memory site. */
+final class TestServer implements AutoCloseable {
+    static final String PASSWORD = "test-password";
+    static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+    final LocalEngine engine = LocalEngine.start(PASSWORD);
+    final PgServer server;
+
+    TestServer() throws IOException {
+        this(null, 1000, Duration.ofMinutes(1));
+    }
+
+    TestServer(SslContext tlsContext, int maxConnections, Duration authenticationTimeout) throws IOException {
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        server = PgServer.start(
+                new PgServerConfig(address, tlsContext, maxConnections, MAX_MESSAGE_BYTES, 1, 2, authenticationTimeout),
+                new ClientSessionFactory(engine.getEngine()));
+    }
+
+    /** Opens a socket and sends nothing. */
+    WireClient openSocket() throws IOException {
+        return new WireClient(server.getAddress());
+    }
+
+    /** Returns a client that is ready for a query. */
+    WireClient connect() throws IOException {
+        WireClient client = openSocket();
+        client.logIn("ordo", PASSWORD, Map.of());
+        return client;
+    }
+
+    Connection connectJdbc(String urlParameters) throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/ordo?%s"
+                        .formatted(server.getAddress().getPort(), urlParameters),
+                "ordo",
+                PASSWORD);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        engine.close();
+    }
+}
