@@ -12,6 +12,7 @@ import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,17 @@ import org.jspecify.annotations.Nullable;
  * @param nameMapper gives the name to write for an object
  */
 public record NameRewriter(Catalog catalog, List<String> searchPath, Function<SchemaObject, QualifiedName> nameMapper) {
+    /** Returns the enum types, functions and sequences that the stored {@code expression} names. */
+    public static List<SchemaObject> findReferences(Catalog catalog, SourceExpression expression) {
+        List<SchemaObject> references = new ArrayList<>();
+        new NameRewriter(catalog, List.of(), object -> {
+                    references.add(object);
+                    return catalog.getQualifiedName(object);
+                })
+                .rewriteExpression(expression);
+        return references;
+    }
+
     /** Rewrites the names of enum types, user-defined functions and sequences in {@code expression}. */
     public SourceExpression rewriteExpression(SourceExpression expression) {
         String text = expression.text();

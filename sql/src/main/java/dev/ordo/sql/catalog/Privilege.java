@@ -15,7 +15,9 @@ public enum Privilege {
     USAGE('U'),
     CREATE('C');
 
-    /** The privileges that a schema can have. */
+    public static final List<Privilege> TABLE_PRIVILEGES =
+            List.of(INSERT, SELECT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER);
+    public static final List<Privilege> SEQUENCE_PRIVILEGES = List.of(SELECT, UPDATE, USAGE);
     public static final List<Privilege> SCHEMA_PRIVILEGES = List.of(USAGE, CREATE);
 
     private final char abbreviation;
@@ -27,8 +29,8 @@ public enum Privilege {
     /** Returns the privileges that {@code object} can have. */
     public static List<Privilege> getApplicable(SchemaObject object) {
         return switch (object) {
-            case Sequence _ -> List.of(SELECT, UPDATE, USAGE);
-            case Relation _ -> List.of(INSERT, SELECT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER);
+            case Sequence _ -> SEQUENCE_PRIVILEGES;
+            case Relation _ -> TABLE_PRIVILEGES;
             case Routine _ -> List.of(EXECUTE);
             case EnumDefinition _ -> List.of(USAGE);
         };

@@ -141,7 +141,7 @@ final class ColumnTypeChange {
                 .filter(key -> key.referencedColumnIds().contains(column.id()))
                 .forEach(keys::add);
         for (ForeignKey key : keys) {
-            Table referencing = context.getTable(key.tableOid());
+            Table referencing = new SchemaChangeCommands(context).requireNoChange(context.getTable(key.tableOid()));
             new ForeignKeyBuilder(context).checkTypes(key);
             if (valuesChanged && key.isValidated()) {
                 context.support.validateForeignKey(context.getCatalog(), referencing, key);

@@ -16,9 +16,7 @@ import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what would break if an object or a column were dropped. */
@@ -112,13 +110,8 @@ final class DependencyFinder {
             return context.bind(table, expression, ExpressionKind.CHECK, null).getDependencies().stream()
                     .anyMatch(dependency -> dependency.oid() == object.oid());
         }
-        Set<Integer> referencedOids = new HashSet<>();
-        new NameRewriter(catalog, List.of(), referenced -> {
-                    referencedOids.add(referenced.oid());
-                    return catalog.getQualifiedName(referenced);
-                })
-                .rewriteExpression(expression);
-        return referencedOids.contains(object.oid());
+        return NameRewriter.findReferences(catalog, expression).stream()
+                .anyMatch(referenced -> referenced.oid() == object.oid());
     }
 
     /** Returns the views, generated columns and foreign keys that read {@code column}. */

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
@@ -137,6 +139,10 @@ final class ObjectCommands {
         Object found = resolver.findOwnedObject(statement.object(), statement.ifExists());
         Role owner = context.getRole(statement.owner());
         RoleCommands.checkMembership(context, owner);
+        if (found instanceof SchemaObject object && !context.access.getRole().isSuperuser()) {
+            new AccessControl(context.getCatalog(), owner)
+                    .checkPrivilege(context.getCatalog().getSchema(object.schemaOid()), Privilege.CREATE);
+        }
         switch (found) {
             case Schema schema ->
                 context.editor.put(new Schema(schema.oid(), schema.name(), owner.oid(), schema.grants()));

@@ -57,6 +57,15 @@ final class RowValidator {
         return this;
     }
 
+    /** Adds a {@code requirement} that throws for a row that violates it. */
+    void require(Consumer<@Nullable Object[]> requirement) {
+        requirements.add(requirement);
+    }
+
+    boolean hasRequirements() {
+        return !requirements.isEmpty();
+    }
+
     void checkRow(@Nullable Object[] row) {
         requirements.forEach(requirement -> requirement.accept(row));
     }

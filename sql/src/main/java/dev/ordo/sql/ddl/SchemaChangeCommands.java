@@ -1,9 +1,11 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
@@ -17,6 +19,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -164,31 +167,43 @@ final class SchemaChangeCommands {
     /** Processes the next rows, and returns a tag that tells whether any are left. The catalog does not change. */
     String advance(DdlStatement.AdvanceSchemaChange step) {
         SchemaChange change = getOwnedChange(step.oid());
-        Table table = context.getTable(change.tableOid());
         SchemaChangeProgress progress = SchemaChangeProgress.read(context.transaction, change);
         if (!progress.isComplete()) {
-            byte[] nextKey = null;
-            RowValidator validator = new RowValidator(context, table);
-            change.notNullColumnIds().forEach(columnId -> validator.requireNotNull(table.getColumn(columnId)));
-            for (TableMember member : getMembers(change)) {
-                switch (member) {
-                    case Index index ->
-                        nextKey = context.support.backfillIndex(
-                                context.getCatalog(), table, index, progress.nextKey(), step.rowCount());
-                    case CheckConstraint check -> validator.requireCheck(check);
-                    case ForeignKey key -> context.support.validateForeignKey(context.getCatalog(), table, key);
-                }
-            }
-            if (nextKey == null) {
-                validator.checkAllRows();
-            }
-            progress = new SchemaChangeProgress(
-                    context.execution.getTransactionTimestamp(), nextKey == null, nextKey, null);
+            byte[] lastKey = progress.lastKey() != null
+                    ? progress.lastKey()
+                    : context.support.withUnrecordedReads().findLastRowKey(context.getTable(change.tableOid()));
+            byte[] nextKey = processRows(change, progress.nextKey(), step.rowCount());
+            boolean isComplete = nextKey == null || lastKey == null || Arrays.compareUnsigned(nextKey, lastKey) > 0;
+            progress =
+                    new SchemaChangeProgress(context.execution.getTransactionTimestamp(), isComplete, nextKey, lastKey);
             progress.write(context.transaction, change);
         }
         return progress.isComplete()
                 ? SchemaChangeDriver.COMPLETE_TAG
                 : SchemaChangeDriver.formatPendingTag(change.oid());
+    }
+
+    /**
+     * Checks and indexes rowCount rows, and returns the next key. A check needs no read set, because
+     * a writer checks any row that it changes meanwhile. An index entry of a changed row would be stale.
+     */
+    private byte @Nullable [] processRows(SchemaChange change, byte @Nullable [] startKey, int rowCount) {
+        Catalog catalog = context.getCatalog();
+        Table table = context.getTable(change.tableOid());
+        DdlSupport unrecorded = context.support.withUnrecordedReads();
+        RowValidator validator = new RowValidator(context, table);
+        change.notNullColumnIds().forEach(columnId -> validator.requireNotNull(table.getColumn(columnId)));
+        byte[] nextKey = null;
+        for (TableMember member : getMembers(change)) {
+            switch (member) {
+                case Index index -> nextKey = context.support.backfillIndex(catalog, table, index, startKey, rowCount);
+                case CheckConstraint check -> validator.requireCheck(check);
+                case ForeignKey key -> validator.require(unrecorded.openForeignKeyChecker(catalog, table, key));
+            }
+        }
+        return validator.hasRequirements()
+                ? unrecorded.scanRowBatch(catalog, table, startKey, rowCount, validator::checkRow)
+                : nextKey;
     }
 
     void finish(int oid) {

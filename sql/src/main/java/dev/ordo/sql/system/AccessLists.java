@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.parser.Identifiers;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,19 +15,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats privileges as {@code aclitem} arrays, which are null while an object has its default privileges. */
 final class AccessLists {
+    private static final List<Grant> ROUTINE_DEFAULTS = List.of(new Grant(Role.PUBLIC_OID, Privilege.EXECUTE));
+
     private AccessLists() {}
 
+    /** Implements acldefault, whose {@code kind} is PostgreSQL's letter for a kind of object. */
+    static List<String> formatDefault(Catalog catalog, String kind, int ownerOid) {
+        return switch (kind) {
+            case "r" -> format(catalog, ownerOid, Privilege.TABLE_PRIVILEGES, List.of());
+            case "s" -> format(catalog, ownerOid, Privilege.SEQUENCE_PRIVILEGES, List.of());
+            case "n" -> format(catalog, ownerOid, Privilege.SCHEMA_PRIVILEGES, List.of());
+            case "f" -> format(catalog, ownerOid, List.of(Privilege.EXECUTE), ROUTINE_DEFAULTS);
+            default -> format(catalog, ownerOid, List.of(Privilege.USAGE), List.of());
+        };
+    }
+
     static @Nullable List<String> format(Catalog catalog, SchemaObject object) {
-        List<Grant> defaults =
-                object instanceof Routine ? List.of(new Grant(Role.PUBLIC_OID, Privilege.EXECUTE)) : List.of();
+        List<Grant> defaults = object instanceof Routine ? ROUTINE_DEFAULTS : List.of();
         List<Grant> grants = object.header().grants();
-        return grants.equals(defaults)
+        return grants.equals(defaults) || object instanceof SystemRelation
                 ? null
                 : format(catalog, object.header().ownerOid(), Privilege.getApplicable(object), grants);
     }
 
     static @Nullable List<String> format(Catalog catalog, Schema schema) {
-        return schema.grants().isEmpty()
+        return schema.grants().isEmpty() || schema.isSystem()
                 ? null
                 : format(catalog, schema.ownerOid(), Privilege.SCHEMA_PRIVILEGES, schema.grants());
     }
@@ -49,8 +62,6 @@ final class AccessLists {
     }
 
     private static String formatRole(Catalog catalog, int oid) {
-        return oid == Role.PUBLIC_OID
-                ? ""
-                : Identifiers.quote(catalog.getRole(oid).name());
+        return catalog.findObject(oid) instanceof Role role ? Identifiers.quote(role.name()) : "";
     }
 }

@@ -4,10 +4,7 @@ import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Comment;
-import dev.ordo.sql.catalog.EnumDefinition;
-import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
-import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SystemRelation;
 import java.util.List;
@@ -113,15 +110,7 @@ final class ClusterCatalogs {
     private static SystemRelation createDescription() {
         return inPgCatalog(2609, "pg_description", catalog -> catalog.getObjects(Comment.class))
                 .add("objoid oid", Comment::objectOid)
-                .add("classoid oid", (catalog, comment) -> switch (catalog.findObject(comment.objectOid())) {
-                    case Relation _ -> SystemOids.PG_CLASS;
-                    case Routine _ -> SystemOids.PG_PROC;
-                    case EnumDefinition _ -> SystemOids.PG_TYPE;
-                    case Schema _ -> SystemOids.PG_NAMESPACE;
-                    case Role _ -> SystemOids.PG_AUTHID;
-                    case null, default ->
-                        catalog.findIndex(comment.objectOid()) != null ? SystemOids.PG_CLASS : SystemOids.PG_CONSTRAINT;
-                })
+                .add("classoid oid", (catalog, comment) -> SystemOids.getClassOid(catalog, comment.objectOid()))
                 .add("objsubid int4", Comment::columnId)
                 .add("description text", Comment::text)
                 .build();

@@ -17,7 +17,9 @@ import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.Token;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -74,9 +76,23 @@ final class DefinitionFormatter {
     }
 
     /** Formats the comma-separated expressions of a pg_node_tree column. */
-    String formatExpressionList(String text) {
-        String row = format(Parser.parseExpression("ROW(" + text + ")"));
+    String formatExpressionList(String text, boolean isPretty) {
+        String row = format(Parser.parseExpression("ROW(" + (isPretty ? removeOuterParentheses(text) : text) + ")"));
         return row.substring("ROW(".length(), row.length() - 1);
+    }
+
+    private static String removeOuterParentheses(String text) {
+        List<Token> tokens = Lexer.tokenize(text);
+        int depth = 0;
+        int index = 0;
+        do {
+            depth += tokens.get(index).is("(") ? 1 : tokens.get(index).is(")") ? -1 : 0;
+            index++;
+        } while (depth > 0 && index < tokens.size());
+        boolean isEnclosed = index > 2 && index == tokens.size() - 1;
+        return isEnclosed
+                ? text.substring(tokens.get(1).start(), tokens.get(index - 2).end())
+                : text;
     }
 
     private String formatCondition(SourceExpression condition, boolean isPretty) {

@@ -3,12 +3,51 @@ package dev.ordo.sql.system;
 import dev.ordo.sql.catalog.SystemRelation;
 import java.util.List;
 
-/** The catalogs of PostgreSQL features that Ordo lacks. Clients join them, and correctly find no rows. */
+/** The catalogs of the kinds of object that users cannot create in Ordo. Clients query them, and find no rows. */
 final class EmptyCatalogs {
     private EmptyCatalogs() {}
 
     static List<SystemRelation> createAll() {
         return List.of(
+                create(2602, "pg_amop", "oid oid, amopfamily oid"),
+                create(2603, "pg_amproc", "oid oid, amprocfamily oid"),
+                create(
+                        2605,
+                        "pg_cast",
+                        "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char"),
+                create(2607, "pg_conversion", "oid oid, conname name, connamespace oid, conowner oid"),
+                create(
+                        2328,
+                        "pg_foreign_data_wrapper",
+                        "oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _aclitem, fdwoptions _text"),
+                create(
+                        3394,
+                        "pg_init_privs",
+                        "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _aclitem"),
+                create(2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem"),
+                create(
+                        2617,
+                        "pg_operator",
+                        "oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid, oprright oid, oprcode regproc"),
+                create(2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid"),
+                create(12_009, "pg_seclabels", "objoid oid, classoid oid, objsubid int4, provider text, label text"),
+                create(6100, "pg_subscription", """
+                        oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool,
+                        subtwophasestate char, subdisableonerr bool, subconninfo text, subslotname name,
+                        subsynccommit text, subpublications _text"""),
+                create(3576, "pg_transform", "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc"),
+                create(3602, "pg_ts_config", "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"),
+                create(
+                        3600,
+                        "pg_ts_dict",
+                        "oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text"),
+                create(3601, "pg_ts_parser", """
+                        oid oid, prsname name, prsnamespace oid, prsstart regproc, prstoken regproc, prsend regproc,
+                        prsheadline regproc, prslextype regproc"""),
+                create(
+                        3764,
+                        "pg_ts_template",
+                        "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc"),
                 create(
                         2600,
                         "pg_aggregate",

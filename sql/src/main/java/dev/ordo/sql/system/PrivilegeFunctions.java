@@ -27,6 +27,11 @@ final class PrivilegeFunctions {
     private PrivilegeFunctions() {}
 
     static void addAll(FunctionList functions) {
+        functions.add(
+                "acldefault",
+                List.of(Types.CHAR, OID),
+                Types.ACLITEM.arrayType(),
+                call -> AccessLists.formatDefault(call.getCatalog(), call.getText(0), call.getInt(1)));
         for (String name : List.of("has_table_privilege", "has_any_column_privilege", "has_sequence_privilege")) {
             addOverloads(functions, name, (call, text) -> (int) call.getNames().resolveOid(Types.REGCLASS, text));
         }

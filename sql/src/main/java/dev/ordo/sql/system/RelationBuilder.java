@@ -72,6 +72,9 @@ final class RelationBuilder<T> {
     }
 
     SystemRelation build() {
+        if (header.oid() < FIRST_VIEW_OID) {
+            addConstants("tableoid oid", header.oid());
+        }
         return new SystemRelation(header, List.copyOf(columns), catalog -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (T item : itemSource.apply(catalog)) {

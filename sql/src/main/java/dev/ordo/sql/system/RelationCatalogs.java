@@ -10,7 +10,7 @@ import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.View;
-import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,18 @@ final class RelationCatalogs {
             return index != null ? index.index().oid() : relation.oid();
         }
 
+        /** Includes a placeholder of unknown type for each dropped column. */
         List<Column> getColumns() {
-            return index != null ? CatalogEntries.listKeyColumns(index) : relation.columns();
+            if (index != null) {
+                return CatalogEntries.listKeyColumns(index);
+            }
+            List<Column> columns = new ArrayList<>(relation.columns());
+            for (int id = 1; relation instanceof Table table && id <= table.lastColumnId(); id++) {
+                if (id > columns.size() || columns.get(id - 1).id() != id) {
+                    columns.add(id - 1, Column.of(id, "........pg.dropped." + id + "........", Types.UNKNOWN));
+                }
+            }
+            return columns;
         }
 
         char getKind() {
@@ -50,14 +60,7 @@ final class RelationCatalogs {
 
     static List<SystemRelation> createAll() {
         return List.of(
-                createClass(),
-                createAttribute(),
-                createAttrdef(),
-                createSequence(),
-                createDepend(),
-                createTables(),
-                createViews(),
-                createSequences());
+                createClass(), createAttribute(), createSequence(), createTables(), createViews(), createSequences());
     }
 
     private static List<ClassEntry> listClasses(Catalog catalog) {
@@ -131,7 +134,11 @@ final class RelationCatalogs {
         return inPgCatalog(1249, "pg_attribute", RelationCatalogs::listAttributes)
                 .add("attrelid oid", AttributeEntry::relationOid)
                 .add("attname name", entry -> entry.column().name())
-                .add("atttypid oid", entry -> entry.column().type().oid())
+                .add(
+                        "atttypid oid",
+                        entry -> entry.column().type().isUnknown()
+                                ? 0
+                                : entry.column().type().oid())
                 .addConstants("attstattarget int4", -1)
                 .add("attlen int2", entry -> entry.column().type().length())
                 .add("attnum int2", entry -> entry.column().id())
@@ -155,30 +162,13 @@ final class RelationCatalogs {
                     case BY_DEFAULT -> "d";
                 })
                 .add("attgenerated char", entry -> entry.column().generation() != null ? "s" : "")
-                .addConstants("attisdropped bool", false)
+                .add("attisdropped bool", entry -> entry.column().type().isUnknown())
                 .addConstants("attislocal bool", true)
                 .addConstants("attinhcount int4", 0)
                 .add(
                         "attcollation oid",
                         entry -> CatalogEntries.getCollationOid(entry.column().type()))
                 .addConstants("attacl _aclitem, attoptions _text, attfdwoptions _text, attmissingval _text", null)
-                .build();
-    }
-
-    private static List<ColumnEntry> listDefaults(Catalog catalog) {
-        return CatalogEntries.listColumns(catalog.getObjects(Table.class)).stream()
-                .filter(entry -> DefinitionFormatter.findDefault(entry.column()) != null)
-                .toList();
-    }
-
-    private static SystemRelation createAttrdef() {
-        return inPgCatalog(2604, "pg_attrdef", RelationCatalogs::listDefaults)
-                .addConstants("oid oid", 0)
-                .add("adrelid oid", entry -> entry.relation().oid())
-                .add("adnum int2", entry -> entry.column().id())
-                .add(
-                        "adbin pg_node_tree",
-                        (catalog, entry) -> new DefinitionFormatter(catalog, List.of()).formatDefault(entry.column()))
                 .build();
     }
 
@@ -192,24 +182,6 @@ final class RelationCatalogs {
                 .add("seqmin int8", Sequence::minValue)
                 .add("seqcache int8", Sequence::cacheSize)
                 .add("seqcycle bool", Sequence::isCyclic)
-                .build();
-    }
-
-    /** Lists only the dependencies of sequences on their columns, which clients use to find serial columns. */
-    private static SystemRelation createDepend() {
-        return inPgCatalog(
-                        2608,
-                        "pg_depend",
-                        catalog -> catalog.getObjects(Sequence.class).stream()
-                                .filter(sequence -> sequence.ownerTableOid() != 0)
-                                .toList())
-                .addConstants("classid oid", SystemOids.PG_CLASS)
-                .add("objid oid", Sequence::oid)
-                .addConstants("objsubid int4", 0)
-                .addConstants("refclassid oid", SystemOids.PG_CLASS)
-                .add("refobjid oid", Sequence::ownerTableOid)
-                .add("refobjsubid int4", Sequence::ownerColumnId)
-                .add("deptype char", (catalog, sequence) -> catalog.isIdentitySequence(sequence) ? 'i' : 'a')
                 .build();
     }
 

@@ -145,7 +145,7 @@ public final class SystemFunctions {
                 List.of(Types.PG_NODE_TREE, OID),
                 BOOL,
                 TEXT,
-                call -> call.getFormatter().formatExpressionList(call.getText(0)));
+                call -> call.getFormatter().formatExpressionList(call.getText(0), call.getFlag()));
         functions.addWithOptional("pg_get_constraintdef", List.of(OID), BOOL, TEXT, SystemFunctions::formatConstraint);
         functions.add("pg_get_indexdef", List.of(OID), TEXT, call -> formatIndex(call, 0));
         functions.add("pg_get_indexdef", List.of(OID, INT4, BOOL), TEXT, call -> formatIndex(call, call.getInt(1)));
@@ -242,12 +242,34 @@ public final class SystemFunctions {
                 return rows.iterator();
             });
         }
+        SqlType option = SqlType.createRecord(
+                List.of(new SqlType.Field("option_name", TEXT), new SqlType.Field("option_value", TEXT)));
+        functions.addSetReturning(
+                "pg_options_to_table",
+                List.of(TEXT.arrayType()),
+                option,
+                (_, arguments) -> Values.asList(Objects.requireNonNull(arguments[0])).stream()
+                        .<@Nullable Object>map(setting -> Arrays.asList(
+                                Arrays.copyOf(String.valueOf(setting).split("=", 2), 2)))
+                        .iterator());
         // A table that is not a partition has no ancestors.
         functions.addSetReturning(
                 "pg_partition_ancestors",
                 List.of(REGCLASS),
                 REGCLASS,
                 (_, _) -> new ArrayList<@Nullable Object>().iterator());
+    }
+
+    /** Uses the smallest unit in which the rounded size is below 10,240. */
+    private static String formatSize(long byteCount) {
+        List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+        double size = (double) byteCount;
+        int unitIndex = 0;
+        while (Math.abs(size) >= 10_239.5 && unitIndex < units.size() - 1) {
+            size /= 1024;
+            unitIndex++;
+        }
+        return Long.signum(byteCount) * Math.round(Math.abs(size)) + " " + units.get(unitIndex);
     }
 
     /** Functions on objects that never exist, and sizes, which differ between sites and so are unknown to SQL. */
@@ -264,6 +286,8 @@ public final class SystemFunctions {
         for (String name : List.of("pg_table_size", "pg_indexes_size", "pg_relation_size", "pg_total_relation_size")) {
             functions.add(name, List.of(REGCLASS), Types.INT8, returnNull);
         }
+        functions.add("pg_size_pretty", List.of(Types.INT8), TEXT, call -> formatSize((Long) call.getValue(0)));
+        functions.add("pg_tablespace_location", List.of(OID), TEXT, _ -> "");
         functions.add("pg_database_size", List.of(NAME), Types.INT8, returnNull);
         functions.add("pg_relation_is_publishable", List.of(REGCLASS), BOOL, _ -> false);
         functions.add("pg_my_temp_schema", List.of(), OID, _ -> 0);

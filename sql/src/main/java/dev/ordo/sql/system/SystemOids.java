@@ -1,5 +1,12 @@
 package dev.ordo.sql.system;
 
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Schema;
+
 /** PostgreSQL's oids of the built-in objects that several system relations refer to. */
 final class SystemOids {
     static final int DATABASE = 5;
@@ -15,8 +22,21 @@ final class SystemOids {
     static final int PG_PROC = 1255;
     static final int PG_CLASS = 1259;
     static final int PG_AUTHID = 1260;
+    static final int PG_ATTRDEF = 2604;
     static final int PG_CONSTRAINT = 2606;
     static final int PG_NAMESPACE = 2615;
 
     private SystemOids() {}
+
+    /** Returns the oid of the system table that lists the object, index or constraint with {@code oid}. */
+    static int getClassOid(Catalog catalog, int oid) {
+        return switch (catalog.findObject(oid)) {
+            case Relation _ -> PG_CLASS;
+            case Routine _ -> PG_PROC;
+            case EnumDefinition _ -> PG_TYPE;
+            case Schema _ -> PG_NAMESPACE;
+            case Role _ -> PG_AUTHID;
+            case null, default -> catalog.findIndex(oid) != null ? PG_CLASS : PG_CONSTRAINT;
+        };
+    }
 }

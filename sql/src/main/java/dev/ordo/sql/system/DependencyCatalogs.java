@@ -1,0 +1,92 @@
+package dev.ordo.sql.system;
+
+import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
+
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SystemRelation;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** pg_attrdef, and the part of pg_depend by which clients find serial columns and pg_dump orders a dump. */
+final class DependencyCatalogs {
+    /** Defaults have no oid in the catalog, so they are numbered from here within each version. */
+    private static final int FIRST_DEFAULT_OID = 2_000_000_000;
+
+    private record DefaultEntry(int oid, ColumnEntry owner, SourceExpression expression) {}
+
+    private record Dependency(int classOid, int oid, int referencedOid, int referencedColumnId, char kind) {}
+
+    private DependencyCatalogs() {}
+
+    static List<SystemRelation> createAll() {
+        return List.of(createAttrdef(), createDepend());
+    }
+
+    private static List<DefaultEntry> listDefaults(Catalog catalog) {
+        List<DefaultEntry> entries = new ArrayList<>();
+        for (ColumnEntry owner : CatalogEntries.listColumns(catalog.getObjects(Table.class))) {
+            SourceExpression expression = DefinitionFormatter.findDefault(owner.column());
+            if (expression != null) {
+                entries.add(new DefaultEntry(FIRST_DEFAULT_OID + entries.size(), owner, expression));
+            }
+        }
+        return entries;
+    }
+
+    private static SystemRelation createAttrdef() {
+        return inPgCatalog(SystemOids.PG_ATTRDEF, "pg_attrdef", DependencyCatalogs::listDefaults)
+                .add("oid oid", DefaultEntry::oid)
+                .add("adrelid oid", entry -> entry.owner().relation().oid())
+                .add("adnum int2", entry -> entry.owner().column().id())
+                .add(
+                        "adbin pg_node_tree",
+                        (catalog, entry) -> new DefinitionFormatter(catalog, List.of())
+                                .formatDefault(entry.owner().column()))
+                .build();
+    }
+
+    private static List<Dependency> listDependencies(Catalog catalog) {
+        List<Dependency> dependencies = new ArrayList<>();
+        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
+            if (object instanceof Sequence sequence && sequence.ownerTableOid() != 0) {
+                char kind = catalog.isIdentitySequence(sequence) ? 'i' : 'a';
+                dependencies.add(new Dependency(
+                        SystemOids.PG_CLASS, object.oid(), sequence.ownerTableOid(), sequence.ownerColumnId(), kind));
+            } else if (object instanceof Routine routine && routine.returnRelationOid() != 0) {
+                dependencies.add(new Dependency(SystemOids.PG_PROC, object.oid(), routine.returnRelationOid(), 0, 'n'));
+            } else if (object instanceof View view) {
+                view.dependencies()
+                        .forEach(read -> dependencies.add(
+                                new Dependency(SystemOids.PG_CLASS, object.oid(), read.oid(), read.columnId(), 'n')));
+            }
+        }
+        for (DefaultEntry entry : listDefaults(catalog)) {
+            for (SchemaObject referenced : NameRewriter.findReferences(catalog, entry.expression())) {
+                dependencies.add(new Dependency(SystemOids.PG_ATTRDEF, entry.oid(), referenced.oid(), 0, 'n'));
+            }
+        }
+        return dependencies;
+    }
+
+    private static SystemRelation createDepend() {
+        return inPgCatalog(2608, "pg_depend", DependencyCatalogs::listDependencies)
+                .add("classid oid", Dependency::classOid)
+                .add("objid oid", Dependency::oid)
+                .addConstants("objsubid int4", 0)
+                .add(
+                        "refclassid oid",
+                        (catalog, dependency) -> SystemOids.getClassOid(catalog, dependency.referencedOid()))
+                .add("refobjid oid", Dependency::referencedOid)
+                .add("refobjsubid int4", Dependency::referencedColumnId)
+                .add("deptype char", Dependency::kind)
+                .build();
+    }
+}
