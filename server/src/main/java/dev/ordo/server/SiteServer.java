@@ -1,6 +1,8 @@
 package dev.ordo.server;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -8,6 +10,7 @@ import dev.ordo.server.status.AdminServer;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.HotRow;
+import dev.ordo.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +32,7 @@ public final class SiteServer implements AutoCloseable {
     private final DataDirectory directory;
     private final SiteMetrics metrics = new SiteMetrics(this::getStatus);
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final SiteThreads threads = new SiteThreads(failure::complete);
+    private final SiteThreads threads = new SiteThreads(this::handleFailure);
     private final Closer serverCloser = Closer.create();
     private Closer siteCloser = Closer.create();
     private volatile @Nullable Site site;
@@ -78,7 +81,16 @@ public final class SiteServer implements AutoCloseable {
             }
         };
         siteCloser = Closer.create();
-        site = new Site(configuration, directory, metrics, threads, restartRequester, siteCloser);
+        try {
+            site = new Site(configuration, directory, metrics, threads, restartRequester, siteCloser);
+        } catch (StorageException exception) {
+            if (!discardCorruptStore(exception)) {
+                throw exception;
+            }
+            stopSite();
+            siteCloser = Closer.create();
+            site = new Site(configuration, directory, metrics, threads, restartRequester, siteCloser);
+        }
         LOGGER.info(
                 "Site {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
                 configuration.getSiteId(),
@@ -99,6 +111,28 @@ public final class SiteServer implements AutoCloseable {
         } catch (IOException exception) {
             failure.complete(exception);
         }
+    }
+
+    /** Fails the site with {@code cause}; see {@link #getFailure}. */
+    public void handleFailure(Throwable cause) {
+        try {
+            discardCorruptStore(cause);
+        } catch (IOException exception) {
+            cause.addSuppressed(exception);
+        }
+        failure.complete(cause);
+    }
+
+    /** If {@code cause} is a damaged store, makes the next start copy the rows from another site, and returns true. */
+    private boolean discardCorruptStore(Throwable cause) throws IOException {
+        boolean isCorruption = Throwables.getCausalChain(cause).stream()
+                .anyMatch(link -> link instanceof StorageException exception && exception.isCorruption());
+        if (!isCorruption || configuration.getSites().size() == 1) {
+            return false;
+        }
+        LOGGER.error("The store is damaged, and will be copied from another site: {}", cause.getMessage());
+        new StoreDirectories(directory.getPath()).markStoreForDiscard();
+        return true;
     }
 
     private void stopSite() throws IOException {

@@ -12,6 +12,7 @@ import dev.ordo.server.status.SiteStatus;
 import dev.ordo.server.status.StatusJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -112,6 +113,23 @@ class SiteServerTest {
                 sites.startAll();
                 assertThat(countItems(sites, 3)).as(lostPath).isEqualTo(itemCount);
             }
+        }
+    }
+
+    @Test
+    void siteWithCorruptStoreCopiesRows() throws Exception {
+        try (TestSites sites = new TestSites(directory, 3, Map.of())) {
+            sites.startAll();
+            executeSql(sites, 1, "CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item VALUES (1)");
+            sites.stopSite(3);
+            try (DirectoryStream<Path> tables = Files.newDirectoryStream(
+                    sites.getConfiguration(3).getDataDirectory().resolve("store"), "*.sst")) {
+                for (Path table : tables) {
+                    Files.write(table, new byte[(int) Files.size(table)]);
+                }
+            }
+            sites.startAll();
+            assertThat(countItems(sites, 3)).isEqualTo(1);
         }
     }
 

@@ -35,6 +35,7 @@ public final class ServerCommand implements Callable<Integer> {
         }
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         SiteServer server = SiteServer.start(configuration);
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> server.handleFailure(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(server, configuration), "ordo-shutdown"));
         haltProcess(server.getFailure().join());
         return FAILURE_EXIT_CODE;
