@@ -70,11 +70,8 @@ public final class BulkImport {
      * @param progress receives a line now and then
      */
     public static Backup createBackup(
-            Path directory, String password, String schema, List<Source> sources, Consumer<String> progress)
+            Path directory, ScramVerifier password, String schema, List<Source> sources, Consumer<String> progress)
             throws IOException {
-        if (password.isEmpty()) {
-            throw new IllegalArgumentException("the password must not be empty");
-        }
         List<Copy> copies = sources.stream().map(BulkImport::parseCopy).toList();
         return Backup.create(directory, storeDirectory -> {
             BulkImport bulkImport = new BulkImport(storeDirectory, progress);
@@ -98,10 +95,9 @@ public final class BulkImport {
         }
     }
 
-    private void createSchema(String password, String schema) {
+    private void createSchema(ScramVerifier password, String schema) {
         try (RocksStore store = RocksStore.open(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
-            Engine.createFoundingState(
-                    store, PLACEHOLDER, ScramVerifier.create(password).format());
+            Engine.createFoundingState(store, PLACEHOLDER, password.format());
             BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
             ImportContext context = ImportContext.createWithoutRows(timestamp);
             for (ParsedStatement statement : Parser.parseScript(schema.replaceFirst("^\uFEFF", ""))) {

@@ -3,6 +3,7 @@ package dev.ordo.cli.recovery;
 import com.google.common.io.MoreFiles;
 import dev.ordo.recovery.Backup;
 import dev.ordo.recovery.BulkImport;
+import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.error.SqlException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -53,15 +54,15 @@ public final class ImportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String password = System.getenv("ORDO_PASSWORD");
-        if (password == null) {
+        if (password == null || password.isEmpty()) {
             throw new IllegalArgumentException("set ORDO_PASSWORD to the password of the user ordo");
         }
         PrintWriter output = specification.commandLine().getOut();
         List<BulkImport.Source> parsedSources =
                 sources.stream().map(this::parseSource).toList();
         try {
-            Backup backup =
-                    BulkImport.createBackup(outputDirectory, password, readSchema(), parsedSources, output::println);
+            Backup backup = BulkImport.createBackup(
+                    outputDirectory, ScramVerifier.create(password), readSchema(), parsedSources, output::println);
             output.println("Created " + backup.getSummary().format());
             return 0;
         } catch (SqlException e) {

@@ -1,0 +1,249 @@
+package dev.ordo.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.ByteSource;
+import dev.ordo.recovery.VerificationReport.SiteResult;
+import dev.ordo.recovery.VerificationReport.Verdict;
+import dev.ordo.server.SiteServer;
+import dev.ordo.server.TestSites;
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteState;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.storage.BulkLoader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the administrative functions on real sites in this process. */
+class AdministrationTest {
+    private static final Map<String, String> SETTINGS = Map.of("memory.budget", "512MB", "cpu.count", "2");
+
+    @TempDir
+    Path directory;
+
+    private TestSites sites;
+    private final List<SiteServer> extraServers = new ArrayList<>();
+
+    @AfterEach
+    void stopSites() throws IOException {
+        for (SiteServer server : extraServers) {
+            server.close();
+            assertThat(server.getFailure()).isNotDone();
+        }
+        if (sites != null) {
+            sites.close();
+        }
+    }
+
+    @Test
+    void verifyFindsASiteThatDiffersAndTheSiteRepairsItself() throws Exception {
+        startSites(3);
+        assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.MATCH);
+        sites.stopSite(3);
+        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+            loader.addRun(new ArrayList<>(List.of(new BulkLoader.Row(new byte[] {9}, new byte[] {9}))));
+            loader.ingest(new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore());
+        }
+        sites.startAll();
+        assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.DIFFERS);
+        await().atMost(TestSites.TIMEOUT)
+                .pollInSameThread()
+                .untilAsserted(
+                        () -> assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.MATCH));
+    }
+
+    @Test
+    void aBackupHasTheLastCommitAndStartsANewCluster() throws Exception {
+        startSites(3);
+        execute(sites.getConfiguration(1), "INSERT INTO seats VALUES (2)");
+        Backup.Summary summary = new ObjectMapper()
+                .readValue(execute(sites.getConfiguration(2), "SELECT ordo_backup('first')"), Backup.Summary.class);
+        execute(sites.getConfiguration(1), "INSERT INTO seats VALUES (3)");
+        assertRefused(sites.getConfiguration(2), "SELECT ordo_backup('first')", "already exists");
+        assertRefused(sites.getConfiguration(2), "SELECT ordo_backup('../first')", "a backup's name is");
+
+        SiteConfiguration restored = restoreCluster(Backup.openVerified(Path.of(summary.directory())));
+        assertThat(restored.getClusterId())
+                .isNotEqualTo(sites.getConfiguration(1).getClusterId());
+        execute(restored, "INSERT INTO seats VALUES (4)");
+        assertThat(listSeats(restored)).isEqualTo("1,2,4");
+    }
+
+    @Test
+    void addsRemovesAndReplacesSites() throws Exception {
+        startSites(3);
+        SiteConfiguration first = sites.getConfiguration(1);
+        assertRefused(
+                first,
+                "SELECT ordo_add_site(2, '%s')".formatted(createAddress(9).format()),
+                "already exists");
+        assertRefused(
+                first,
+                "SELECT ordo_replace_site(2, '%s')".formatted(createAddress(9).format()),
+                "is running");
+        assertRefused(first, "SELECT ordo_add_site(4, 'nonsense')", "expected 'name, host");
+        assertRefused(first, "SELECT ordo_recover_majority(true)", "has a working majority");
+
+        SiteConfiguration added = joinSite("ordo_add_site", 4);
+        sites.stopSite(2);
+        execute(first, "SELECT ordo_remove_site(2)");
+        sites.stopSite(3);
+        // Sites 1 and 4 are now the majority of 1, 3 and 4.
+        await().atMost(TestSites.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> execute(added, "INSERT INTO seats VALUES (2) ON CONFLICT DO NOTHING"));
+        await().atMost(TestSites.TIMEOUT)
+                .until(() -> execute(first, "SELECT state FROM ordo_sites WHERE site_id = 3"), "unreachable"::equals);
+        assertRefused(first, "SELECT ordo_remove_site(4)", "no working majority");
+
+        assertThat(listSeats(joinSite("ordo_replace_site", 3))).isEqualTo("1,2");
+        assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.MATCH);
+    }
+
+    @Test
+    void recoversFromALostMajorityOnlyWhenTheLossIsAccepted() throws Exception {
+        startSites(3);
+        SiteConfiguration survivor = sites.getConfiguration(1);
+        sites.stopSite(2);
+        sites.stopSite(3);
+        // The survivor restarts too, as after a power loss.
+        sites.stopSite(1);
+        sites.startSite(1);
+        sites.waitForState(1, SiteState.CUT_OFF);
+        assertThat(execute(survivor, "SET ordo.read_mode = stale", "SELECT ordo_recover_majority(false)"))
+                .contains("Nothing was changed", "sites [2, 3] are removed", "are lost");
+        assertRefused(survivor, "INSERT INTO seats VALUES (2)", "majority");
+
+        execute(survivor, "SET ordo.read_mode = stale", "SELECT ordo_recover_majority(true)");
+        sites.waitForState(1, SiteState.ACTIVE);
+        execute(survivor, "INSERT INTO seats VALUES (3)");
+        assertThat(listSeats(joinSite("ordo_add_site", 4))).isEqualTo("1,3");
+    }
+
+    @Test
+    void importedRowsBehaveLikeInsertedOnes() throws Exception {
+        Backup backup = BulkImport.createBackup(
+                directory.resolve("backup"),
+                ScramVerifier.create(TestSites.PASSWORD),
+                """
+                CREATE TABLE trips (id serial PRIMARY KEY, name text NOT NULL UNIQUE);
+                CREATE TABLE notes (trip_id integer REFERENCES trips, note text DEFAULT 'none');
+                CREATE INDEX ON notes (trip_id);
+                """,
+                List.of(
+                        createSource("trips (name)", "\uFEFFname\r\nnorth\r\n\"south,\nwest\"\r\n"),
+                        createSource("notes (trip_id)", "trip_id\n2\n2"),
+                        createSource("notes", "trip_id,note\n1,late\n")),
+                _ -> {});
+        SiteConfiguration site = restoreCluster(backup);
+        assertThat(execute(site, "INSERT INTO trips (name) VALUES ('east') RETURNING id"))
+                .isEqualTo("3");
+        assertThat(execute(site, "SELECT id FROM trips WHERE name = E'south,\\nwest'"))
+                .isEqualTo("2");
+        assertRefused(site, "INSERT INTO trips (name) VALUES ('north')", "duplicate key");
+        execute(site, "INSERT INTO notes VALUES (2, 'new')");
+        assertThat(execute(site, "SELECT string_agg(note, ',' ORDER BY note) FROM notes WHERE trip_id = 2"))
+                .isEqualTo("new,none,none");
+        assertThat(execute(site, "SELECT count(*) FROM notes")).isEqualTo("4");
+    }
+
+    private static BulkImport.Source createSource(String target, String csv) {
+        return new BulkImport.Source(
+                target, "FORMAT csv, HEADER", ByteSource.wrap(csv.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private void startSites(int siteCount) throws IOException, SQLException {
+        sites = new TestSites(directory, siteCount, Map.of());
+        sites.startAll();
+        execute(
+                sites.getConfiguration(1),
+                "CREATE TABLE seats (id integer PRIMARY KEY)",
+                "INSERT INTO seats VALUES (1)");
+    }
+
+    private SiteConfiguration joinSite(String function, int siteId) throws IOException, SQLException {
+        SiteAddress address = createAddress(siteId);
+        execute(sites.getConfiguration(1), "SELECT %s(%d, '%s')".formatted(function, siteId, address.format()));
+        return startExtraSite(ClusterInitializer.initializeJoiningSite(
+                new ClusterInitializer.Site(address, Files.createTempDirectory(directory, "joiner")),
+                sites.getConfiguration(1),
+                directory.resolve("authority"),
+                SETTINGS));
+    }
+
+    private SiteConfiguration restoreCluster(Backup backup) throws IOException {
+        return startExtraSite(ClusterInitializer.initializeCluster(
+                        List.of(new ClusterInitializer.Site(createAddress(1), directory.resolve("restored"))),
+                        directory.resolve("restored-authority"),
+                        SETTINGS,
+                        backup.createFounder(false))
+                .getFirst());
+    }
+
+    private SiteConfiguration startExtraSite(SiteConfiguration configuration) throws IOException {
+        SiteServer server = SiteServer.start(configuration);
+        extraServers.add(server);
+        await().atMost(TestSites.TIMEOUT).until(() -> server.getStatus().state(), SiteState.ACTIVE::equals);
+        return configuration;
+    }
+
+    private static SiteAddress createAddress(int siteId) {
+        return new SiteAddress(
+                siteId,
+                "new" + siteId,
+                "127.0.0.1",
+                TestSites.findFreePort(),
+                TestSites.findFreePort(),
+                TestSites.findFreePort());
+    }
+
+    private List<Verdict> verifySites() throws IOException, SQLException {
+        String report = execute(sites.getConfiguration(1), "SELECT ordo_verify()");
+        return new ObjectMapper()
+                .readValue(report, VerificationReport.class).sites().stream()
+                        .map(SiteResult::verdict)
+                        .toList();
+    }
+
+    private static String listSeats(SiteConfiguration site) throws SQLException {
+        return execute(site, "SELECT string_agg(id::text, ',' ORDER BY id) FROM seats");
+    }
+
+    private static void assertRefused(SiteConfiguration site, String sql, String expectedMessage) {
+        assertThatThrownBy(() -> execute(site, sql))
+                .isInstanceOf(SQLException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    /** Returns the first value of the last statement's result, or null. */
+    private static String execute(SiteConfiguration site, String... statements) throws SQLException {
+        String url = "jdbc:postgresql://127.0.0.1:%d/ordo"
+                .formatted(site.getLocalSite().clientPort());
+        try (Connection connection = DriverManager.getConnection(url, "ordo", TestSites.PASSWORD);
+                Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+            ResultSet result = statement.getResultSet();
+            return result != null && result.next() ? result.getString(1) : null;
+        }
+    }
+}

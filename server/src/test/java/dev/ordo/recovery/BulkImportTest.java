@@ -1,0 +1,68 @@
+package dev.ordo.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.common.io.ByteSource;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.sql.error.SqlException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bad input of an import. {@link AdministrationTest} restores a good one. */
+class BulkImportTest {
+    private static final String SCHEMA = """
+            CREATE TABLE trips (id integer PRIMARY KEY, seat_count integer CHECK (seat_count > 0));
+            CREATE TABLE stops (trip_id integer REFERENCES trips);
+            CREATE TABLE staff (id integer PRIMARY KEY, manager_id integer REFERENCES staff);
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void namesTheLineOfABadValueOrAViolatedCheck() {
+        assertThat(failImport(SCHEMA, "trips", "1\t5\n2\tmany\n").context()).contains("line 2", "seat_count");
+        SqlException violation = failImport(SCHEMA, "trips", "1\t5\n2\t5\n3\t0\n");
+        assertThat(violation.code()).isEqualTo("23514");
+        assertThat(violation.context()).contains("line 3");
+    }
+
+    @Test
+    void findsADuplicateKeyInAnotherBatch() {
+        String rows = IntStream.range(0, 600_000).mapToObj(id -> id + "\t1\n").collect(Collectors.joining());
+        SqlException violation = failImport(SCHEMA, "trips", rows + "7\t1\n");
+        assertThat(violation.code()).isEqualTo("23505");
+        assertThat(violation.detail()).contains("(id)=(7)");
+    }
+
+    @Test
+    void checksForeignKeys() {
+        assertThat(failImport(SCHEMA, "stops", "1\n").code()).isEqualTo("23503");
+        assertThat(failImport(SCHEMA, "staff", "1\t1\n").getMessage()).contains("refers to itself");
+    }
+
+    @Test
+    void refusesAnUnknownTableAndRowsInTheSchema() {
+        assertThat(failImport(SCHEMA, "missing", "").code()).isEqualTo("42P01");
+        assertThat(failImport(SCHEMA + "INSERT INTO trips VALUES (1, 1);", "trips", "")
+                        .code())
+                .isEqualTo("0A000");
+    }
+
+    private SqlException failImport(String schema, String table, String data) {
+        Path backup = directory.resolve("backup");
+        var source = new BulkImport.Source(table, "", ByteSource.wrap(data.getBytes(StandardCharsets.UTF_8)));
+        SqlException failure = catchThrowableOfType(
+                SqlException.class,
+                () -> BulkImport.createBackup(
+                        backup, ScramVerifier.create("password"), schema, List.of(source), _ -> {}));
+        assertThat(backup).doesNotExist();
+        return failure;
+    }
+}
