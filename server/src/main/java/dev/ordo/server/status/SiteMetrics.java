@@ -88,6 +88,10 @@ public final class SiteMetrics {
                 site -> site.broadcast().isSequencer() ? 1 : 0);
         addGauge("ordo_view", "The view number", site -> site.broadcast().view());
         addGauge(
+                "ordo_durable_seqno",
+                "The last entry that is durable in this site's log",
+                site -> site.broadcast().durableSeqno());
+        addGauge(
                 "ordo_stable_seqno",
                 "The last entry known to be stable",
                 site -> site.broadcast().stableSeqno());
