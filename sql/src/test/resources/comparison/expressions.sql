@@ -63,3 +63,4 @@ SELECT count(DISTINCT v) FROM (SELECT random() v) r, generate_series(1, 9)
 SELECT count(DISTINCT v) FROM sample, (SELECT random() v FROM sample) r
 SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x"}, {"a": "2", "c": [1, 2]}]') AS r (a int, b text, c int[])
 SELECT * FROM json_to_record('{"a": {"k": 1}, "b": null}') AS r (a jsonb, b date)
+SELECT ('abc'::name)[0] = 'a', ('abc'::name)[2]::text

@@ -53,17 +53,6 @@ public final class PostgresComparison implements AutoCloseable {
         }
     }
 
-    /** Runs a statement on both, and returns whether both succeeded or both failed, with whatever error. */
-    public void compareIgnoringErrorCodes(String text) {
-        int differenceCount = differences.size();
-        compare(text);
-        if (differences.size() > differenceCount
-                && differences.getLast().contains("PostgreSQL: ERROR")
-                && differences.getLast().contains("Ordo:       ERROR")) {
-            differences.removeLast();
-        }
-    }
-
     private String runOnOrdo(String text) {
         try {
             TestDatabase.Result result = database.execute(text);

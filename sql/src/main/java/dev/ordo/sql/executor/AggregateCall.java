@@ -62,7 +62,9 @@ public record AggregateCall(
             if (heldRows == null) {
                 accumulator.add(frame.execution, values);
                 if (isGrowing) {
-                    memory.addValue(values[0]);
+                    for (Object value : values) {
+                        memory.addValue(value);
+                    }
                 }
                 return;
             }

@@ -4,6 +4,7 @@ import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.type.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class Call extends Scalar {
     private final FunctionBody.Scalar body;
     private final FunctionBody.@Nullable Binary binaryBody;
     private final boolean isStrict;
+    private final boolean mayBeLarge;
 
     public Call(ResolvedFunction function, List<Scalar> arguments) {
         super(
@@ -21,6 +23,8 @@ public final class Call extends Scalar {
                 function.definition().volatility() == Volatility.VOLATILE,
                 arguments);
         this.function = function;
+        this.mayBeLarge =
+                function.returnType().length() < 0 && function.returnType().kind() != TypeKind.NUMERIC;
         this.body = (FunctionBody.Scalar) function.body();
         this.isStrict = function.definition().isStrict();
         this.binaryBody = body instanceof FunctionBody.Binary binary && isStrict ? binary : null;
@@ -42,6 +46,14 @@ public final class Call extends Scalar {
 
     @Override
     public @Nullable Object evaluate(Frame frame) {
+        Object result = invoke(frame);
+        if (mayBeLarge && result != null) {
+            frame.execution.chargeTransientValue(result);
+        }
+        return result;
+    }
+
+    private @Nullable Object invoke(Frame frame) {
         if (binaryBody != null) {
             Object left = operands[0].evaluate(frame);
             Object right = operands[1].evaluate(frame);

@@ -79,9 +79,17 @@ public final class Construct extends Scalar {
         return createConnective(Kind.OR, conditions, true);
     }
 
-    private static Scalar createConnective(Kind kind, List<Scalar> conditions, boolean decidingValue) {
-        if (conditions.size() == 1) {
-            return conditions.getFirst();
+    private static Scalar createConnective(Kind kind, List<Scalar> allConditions, boolean decidingValue) {
+        Scalar deciding = new Constant(Types.BOOL, decidingValue);
+        Scalar neutral = new Constant(Types.BOOL, !decidingValue);
+        List<Scalar> conditions = allConditions.stream()
+                .filter(condition -> !condition.equals(neutral))
+                .toList();
+        if (conditions.contains(deciding)) {
+            return deciding;
+        }
+        if (conditions.size() <= 1) {
+            return conditions.isEmpty() ? neutral : conditions.getFirst();
         }
         return new Construct(kind, kind.name(), Types.BOOL, conditions, (operands, frame) -> {
             Boolean result = !decidingValue;
@@ -98,6 +106,9 @@ public final class Construct extends Scalar {
     }
 
     public static Scalar createNot(Scalar condition) {
+        if (condition instanceof Constant constant) {
+            return constant.getValue() instanceof Boolean value ? new Constant(Types.BOOL, !value) : constant;
+        }
         return new Construct(
                 Kind.NOT,
                 "NOT",
@@ -109,6 +120,9 @@ public final class Construct extends Scalar {
     /** Creates IS [NOT] NULL, which on a record tests every field. */
     public static Scalar createNullTest(Scalar operand, boolean isNegated) {
         String name = isNegated ? "IS NOT NULL" : "IS NULL";
+        if (operand instanceof Constant constant && operand.getType().kind() != TypeKind.RECORD) {
+            return new Constant(Types.BOOL, (constant.getValue() == null) != isNegated);
+        }
         if (operand.getType().kind() == TypeKind.RECORD) {
             return create(name, Types.BOOL, List.of(operand), (operands, frame) -> {
                 Object record = operands[0].evaluate(frame);

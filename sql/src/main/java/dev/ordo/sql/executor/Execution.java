@@ -38,6 +38,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private boolean isWriteAllowed = true;
     private int depth;
     private long memoryBytes;
+
+    /** The size of the values that functions have returned since the last row. */
+    private long transientBytes;
+
     private @Nullable AccessControl accessControl;
 
     /** The foreign key work that the innermost running statement does when it ends. */
@@ -158,18 +162,24 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public void chargeRows(int rowCount) {
+        transientBytes = 0;
         context.chargeRows(rowCount);
     }
 
-    void chargeMemory(long byteCount) {
+    void chargeTransientValue(Object value) {
+        transientBytes += MemoryAccount.estimateSize(value);
+        checkMemory(transientBytes);
+    }
+
+    /** Adds byteCount, which is negative for a release, to the memory that the statement holds. */
+    public void chargeMemory(long byteCount) {
         memoryBytes += byteCount;
         if (byteCount > 0) {
             checkMemory(memoryBytes);
         }
     }
 
-    /** Raises 54000 if byteCount exceeds {@link #MAX_MEMORY_BYTES}. */
-    public static void checkMemory(long byteCount) {
+    static void checkMemory(long byteCount) {
         if (byteCount > MAX_MEMORY_BYTES) {
             throw new SqlException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,

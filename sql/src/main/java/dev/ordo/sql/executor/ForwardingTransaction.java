@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public class ForwardingTransaction implements KeyValueTransaction {
     final KeyValueTransaction delegate;
 
-    ForwardingTransaction(KeyValueTransaction delegate) {
+    protected ForwardingTransaction(KeyValueTransaction delegate) {
         this.delegate = delegate;
     }
 

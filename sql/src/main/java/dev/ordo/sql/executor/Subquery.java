@@ -76,6 +76,9 @@ public final class Subquery extends Scalar {
                 case LIST -> readList(rows, frame, memory);
             };
         }
+        if (kind == Kind.SCALAR) {
+            memory.addValue(result);
+        }
         frame.setState(stateIndex, new CachedResult(frame.saveSlots(outerSlots), result, memory));
         return result;
     }

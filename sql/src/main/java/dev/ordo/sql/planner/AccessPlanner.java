@@ -20,6 +20,7 @@ final class AccessPlanner {
 
     private final Binder binder;
     private final Source.TableRows source;
+    private boolean hasPlannedOptionalFilter;
 
     AccessPlanner(Binder binder, Source.TableRows source) {
         this.binder = binder;
@@ -34,7 +35,10 @@ final class AccessPlanner {
             }
             Plan alternative = null;
             if (Construct.hasKind(filter, Construct.Kind.OR) && best.cost() > Plan.TABLE_ROW_COUNT / 100) {
-                alternative = planUnion(filter, request, best.cost());
+                alternative =
+                        filter.getOperands().stream().allMatch(branch -> SourcePlanner.reads(branch, source.outputs))
+                                ? planUnion(filter, request, best.cost())
+                                : planOptionalFilter(filter, request, best.cost());
             } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
                 alternative = planRowLookups(test, request);
             } else if (binder.semiJoins.containsKey(filter)) {
@@ -63,6 +67,31 @@ final class AccessPlanner {
         List<Scalar> filters = Source.concatenate(replacement, request.filters());
         filters.removeIf(filter::equals);
         return filters;
+    }
+
+    /** Plans {@code $1 IS NULL OR a = $1} as a choice between two plans, or returns null if no index serves the second. */
+    private @Nullable Plan planOptionalFilter(Scalar disjunction, Request request, double singleCost) {
+        List<Scalar> branches = new ArrayList<>(disjunction.getOperands());
+        Scalar isOmitted = Construct.createBooleanTest(
+                Construct.createOr(
+                        SourcePlanner.extract(branches, branch -> !SourcePlanner.reads(branch, source.outputs))),
+                true);
+        Plan filtered = planSingleIndex(
+                request.withFilters(
+                        replaceFilter(request, disjunction, Source.splitConjuncts(Construct.createOr(branches)))),
+                false);
+        if (filtered.cost() > singleCost * FULL_SCAN_FRACTION || hasPlannedOptionalFilter) {
+            return null;
+        }
+        // The plan without this filter considers the other optional ones.
+        hasPlannedOptionalFilter = true;
+        Plan unfiltered =
+                binder.planner.plan(source, request.withFilters(replaceFilter(request, disjunction, List.of())));
+        Operator choice = new Operators.Append(List.of(
+                new Operators.Gate(unfiltered.operator(), new Scalar[] {isOmitted}),
+                new Operators.Gate(filtered.operator(), new Scalar[] {Construct.createNot(isOmitted)})));
+        return new Plan(
+                choice, filtered.rowCount(), filtered.cost(), filtered.isOrdered() && unfiltered.isOrdered(), false);
     }
 
     /** Returns null unless every branch of disjunction is much cheaper than singleCost. */

@@ -30,7 +30,11 @@ final class Coercions {
     /** Larger results of constant expressions are computed at run time, which keeps cached plans small. */
     private static final int MAX_FOLDED_BYTES = 4096;
 
+    /** Folding stops once it has computed this much in vain, which bounds the time of planning. */
+    private static final int MAX_DISCARDED_BYTES = 1 << 20;
+
     private final Binder binder;
+    private long discardedBytes;
 
     Coercions(Binder binder) {
         this.binder = binder;
@@ -131,16 +135,23 @@ final class Coercions {
     /** Returns the value of call if it is known now, else call. An error is left to the evaluation. */
     Scalar fold(Call call) {
         ResolvedFunction function = call.getFunction();
+        if (function.definition().isStrict()
+                && call.getOperands().stream()
+                        .anyMatch(operand ->
+                                operand instanceof Scalar.Constant constant && constant.getValue() == null)) {
+            return new Scalar.Constant(call.getType(), null);
+        }
         if (function.definition().volatility() != Volatility.IMMUTABLE
+                || discardedBytes > MAX_DISCARDED_BYTES
                 || function.body() instanceof RoutineBody
                 || !call.getOperands().stream().allMatch(Scalar.Constant.class::isInstance)) {
             return call;
         }
         try {
             Object value = call.apply(ConstantContext.INSTANCE, getConstants(call.getOperands()));
-            return MemoryAccount.estimateSize(value) > MAX_FOLDED_BYTES
-                    ? call
-                    : new Scalar.Constant(call.getType(), value);
+            long byteCount = MemoryAccount.estimateSize(value);
+            discardedBytes += byteCount > MAX_FOLDED_BYTES ? byteCount : 0;
+            return byteCount > MAX_FOLDED_BYTES ? call : new Scalar.Constant(call.getType(), value);
         } catch (SqlException _) {
             return call;
         }

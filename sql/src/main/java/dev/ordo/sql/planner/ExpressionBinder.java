@@ -365,6 +365,17 @@ final class ExpressionBinder {
 
     private Scalar bindSubscript(Expression.Subscript subscript) {
         Scalar operand = bind(subscript.operand());
+        if (operand.getType().isSameAs(Types.NAME)) {
+            // A name is an array of characters that starts at 0.
+            List<Scalar> arguments = List.of(
+                    operand,
+                    coercions.createOperator("+", bindIndex(subscript.index(), 0), new Scalar.Constant(Types.INT4, 1L)),
+                    new Scalar.Constant(Types.INT4, 1L));
+            ResolvedFunction substring = binder.environment
+                    .getFunctions()
+                    .resolveFunction("substr", List.of(Types.TEXT, Types.INT4, Types.INT4));
+            return new Call(substring, coercions.coerceArguments(substring, arguments));
+        }
         if (operand.getType().kind() == TypeKind.JSONB) {
             Scalar step = coercions.coerce(bindTyped(subscript.index()), Types.TEXT, CastContext.ASSIGNMENT);
             return coercions.createOperator(

@@ -34,7 +34,7 @@ record Request(List<Scalar> filters, List<Ordering> order, boolean isLimited, do
 
     /** Returns the cost of plan, with that of a sort if it lacks the order. */
     double getTotalCost(Plan plan) {
-        return order.isEmpty() || plan.isOrdered() ? plan.cost() : plan.cost() * (isLimited ? 20 : 2.5);
+        return order.isEmpty() || plan.isOrdered() ? plan.cost() : plan.cost() * (isLimited ? 40 : 2.5);
     }
 
     Plan chooseCheaper(@Nullable Plan best, Plan candidate) {

@@ -95,7 +95,11 @@ final class SourcePlanner {
         List<Scalar> keys = new ArrayList<>();
         List<Scalar> probes = new ArrayList<>();
         varying.removeIf(filter -> addHashKey(filter, source, invariantSlots, keys, probes));
-        if (keys.isEmpty() && (!isJoinInner || (source instanceof Source.TableRows && local.isEmpty()))) {
+        // Without keys, holding the rows pays only if computing them costs more than a scan that can stop early.
+        boolean isScan = isJoinInner
+                ? source instanceof Source.TableRows && local.isEmpty()
+                : !hasGrouping(source) && !(source instanceof Source.Planned);
+        if (keys.isEmpty() && isScan) {
             return direct;
         }
         Plan build = plan(source, Request.ALL_ROWS.withFilters(local));

@@ -6,7 +6,9 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class Activation {
 
     private final Compilation compilation;
     private final List<Variable> outputs;
-    private long resultBytes;
+    private final Deque<MemoryAccount> heldRows = new ArrayDeque<>(0);
 
     Activation(Compilation compilation, List<Variable> outputs, SqlType resultType, Execution execution) {
         this.compilation = compilation;
@@ -65,6 +67,15 @@ final class Activation {
             types = new ArrayList<>(types);
             types.set(variable.index(), source.type());
         }
+        setValue(variable, value);
+    }
+
+    /** Stores a value of the variable's type, and charges its size to the statement. */
+    void setValue(Variable variable, @Nullable Object value) {
+        if (variable.type().length() < 0) {
+            execution.chargeMemory(
+                    MemoryAccount.estimateSize(value) - MemoryAccount.estimateSize(values[variable.index()]));
+        }
         values[variable.index()] = value;
     }
 
@@ -76,9 +87,25 @@ final class Activation {
         return fields.size() == 1 ? fields.getFirst() : fields;
     }
 
+    /** Charges the rows that a loop iterates over, until {@link #releaseRows}. */
+    void holdRows(QueryRows rows) {
+        heldRows.push(new MemoryAccount(execution));
+        rows.rows().forEach(heldRows.getFirst()::addRow);
+    }
+
+    int getHeldCount() {
+        return heldRows.size();
+    }
+
+    /** Releases all but the first heldCount sets of rows. */
+    void releaseRows(int heldCount) {
+        while (heldRows.size() > heldCount) {
+            heldRows.pop().release();
+        }
+    }
+
     void addResult(@Nullable Object value) {
-        resultBytes += MemoryAccount.estimateSize(value);
-        Execution.checkMemory(resultBytes);
+        execution.chargeMemory(MemoryAccount.estimateSize(value));
         results.add(value);
     }
 }

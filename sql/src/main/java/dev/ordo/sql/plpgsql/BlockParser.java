@@ -242,6 +242,7 @@ final class BlockParser {
         acceptEndLabel(label);
         compilation.lastVariable = outerVariable;
         return activation -> {
+            int heldCount = activation.getHeldCount();
             BooleanSupplier iterations = header.start(activation);
             boolean hasIterated = false;
             Jump jump = null;
@@ -251,6 +252,7 @@ final class BlockParser {
                 jump = body.run(activation);
                 jump = isAddressed(jump, Jump.Kind.CONTINUE, label) ? null : jump;
             }
+            activation.releaseRows(heldCount);
             if (setsFound) {
                 activation.setFound(hasIterated);
             }
@@ -318,6 +320,7 @@ final class BlockParser {
         CommandParser.RowSource query = commands.parseRowSource("loop");
         return activation -> {
             QueryRows result = query.run(activation, Long.MAX_VALUE);
+            activation.holdRows(result);
             if (result.rows().isEmpty()) {
                 Target.assignRow(targets, result.getRow(0), activation);
             }

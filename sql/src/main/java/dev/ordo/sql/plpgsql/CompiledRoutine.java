@@ -118,7 +118,7 @@ public final class CompiledRoutine {
         execution.chargeRows(1);
         Activation activation = new Activation(compilation, outputs, resultType, execution);
         for (int i = 0; i < arguments.length; i++) {
-            activation.values[inputs.get(i).index()] = arguments[i];
+            activation.setValue(inputs.get(i), arguments[i]);
         }
         Step.Jump jump = body.run(activation);
         if (routine.returnsSet()) {

@@ -62,6 +62,7 @@ final class ErrorStatements {
         return activation -> {
             Execution execution = activation.execution;
             int savepoint = execution.getTransaction().createSavepoint();
+            int heldCount = activation.getHeldCount();
             SqlException outerError = activation.caughtError;
             try {
                 return body.run(activation);
@@ -74,6 +75,7 @@ final class ErrorStatements {
                         .orElseThrow(() -> e);
                 execution.getTransaction().rollbackToSavepoint(savepoint);
                 execution.reloadCatalog();
+                activation.releaseRows(heldCount);
                 activation.values[state.index()] = e.code();
                 activation.values[message.index()] = e.getMessage();
                 activation.caughtError = e;

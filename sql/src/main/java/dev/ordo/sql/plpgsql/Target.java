@@ -55,7 +55,7 @@ record Target(
                     SqlState.UNDEFINED_COLUMN, "record \"" + variable.name() + "\" has no field \"" + fieldName + "\"");
         }
         members.set(index, source.convert(Values.getMemberType(type, index), activation.execution));
-        activation.values[variable.index()] = members;
+        activation.setValue(variable, members);
     }
 
     /** Returns the index that subscript selects, and extends elements up to it. */

@@ -32,6 +32,9 @@ public record SqlType(
         @Nullable SqlType element,
         List<EnumLabel> labels,
         List<Field> fields) {
+    private static final int MAX_FIELD_COUNT = 4000;
+    private static final int MAX_RECORD_DEPTH = 16;
+
     /** One field of a record type. */
     public record Field(String name, SqlType type) {}
 
@@ -45,7 +48,22 @@ public record SqlType(
 
     /** Creates the anonymous record type with these fields. */
     public static SqlType createRecord(List<Field> fields) {
+        if (countFields(fields, 1) > MAX_FIELD_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS,
+                    "record exceeds maxFieldCount=" + MAX_FIELD_COUNT + " or maxRecordDepth=" + MAX_RECORD_DEPTH);
+        }
         return new SqlType(2249, "record", TypeKind.RECORD, 'P', -1, 2287, -1, null, List.of(), List.copyOf(fields));
+    }
+
+    /** Counts fields and their own fields, up to just above the limit. */
+    private static int countFields(List<Field> fields, int depth) {
+        int count = depth > MAX_RECORD_DEPTH ? MAX_FIELD_COUNT + 1 : fields.size();
+        for (int i = 0; i < fields.size() && count <= MAX_FIELD_COUNT; i++) {
+            SqlType type = fields.get(i).type;
+            count += countFields((type.isArray() ? type.elementType() : type).fields, depth + 1);
+        }
+        return count;
     }
 
     /** Returns whether both types have one OID, whatever their modifiers. */
