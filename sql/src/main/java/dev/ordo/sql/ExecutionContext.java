@@ -35,6 +35,12 @@ public interface ExecutionContext extends FunctionContext {
      */
     void chargeRows(int rowCount);
 
+    /**
+     * Reports that the memory that the statement holds has reached byteCount more than ever before, in steps of at least 1
+     * MiB. Throws if the site cannot spare it. The memory is free again when the statement's result is closed.
+     */
+    default void reserveMemory(long byteCount) {}
+
     /** Sends a notice to the client. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
     void sendNotice(String severity, SqlException notice);
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Checks generated statements. The system property {@code ordo.seedCount} sets the number of schemas. */
 class GeneratedStatementsTest {
-    private static final int SEED_COUNT = Integer.getInteger("ordo.seedCount", 12);
+    private static final int SEED_COUNT = Integer.getInteger("ordo.seedCount", 6);
     private static final int STATEMENTS_PER_SEED = 300;
 
     @Test

@@ -26,6 +26,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
     public static final int MAX_DEPTH = 2000;
 
+    private static final int RESERVATION_STEP_BYTES = 1 << 20;
     private static final int WORK_UNITS_PER_ROW = 256;
 
     private final StatementRunner runner;
@@ -38,6 +39,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private boolean isWriteAllowed = true;
     private int depth;
     private long memoryBytes;
+    private long reservedBytes;
 
     /** The size of the values that functions have returned since the last row. */
     private long transientBytes;
@@ -174,8 +176,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** Adds byteCount, which is negative for a release, to the memory that the statement holds. */
     public void chargeMemory(long byteCount) {
         memoryBytes += byteCount;
-        if (byteCount > 0) {
+        if (memoryBytes > reservedBytes + RESERVATION_STEP_BYTES) {
             checkMemory(memoryBytes);
+            context.reserveMemory(memoryBytes - reservedBytes);
+            reservedBytes = memoryBytes;
         }
     }
 
@@ -268,5 +272,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
         return context.callSiteFunction(name, arguments);
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+        context.reserveMemory(byteCount);
     }
 }
