@@ -3,6 +3,7 @@ package dev.ordo.cli;
 import dev.ordo.cli.bench.BenchCommand;
 import dev.ordo.cli.bench.DemoCommand;
 import dev.ordo.cli.cluster.ClusterCommand;
+import dev.ordo.cli.faults.HistoryCommand;
 import dev.ordo.cli.recovery.BackupCommand;
 import dev.ordo.cli.recovery.ImportCommand;
 import dev.ordo.cli.recovery.RestoreCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
+            HistoryCommand.class,
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -1,0 +1,117 @@
+package dev.ordo.checker;
+
+import com.google.common.collect.Range;
+import dev.ordo.checker.Attempt.Outcome;
+import dev.ordo.checker.Attempt.ReadMode;
+import dev.ordo.checker.FaultWindow.Effect;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Checks that connected sites answer in time, and that cut-off sites refuse. */
+final class AvailabilityChecks {
+    private static final long RESPONSE_LIMIT_MICROS = 3_000_000;
+    private static final long RECOVERY_LIMIT_MICROS = 60_000_000;
+
+    private final History history;
+    private final Set<Integer> sites;
+    private final Connectivity connectivity;
+    private final FaultFigures figures;
+    private final Violations violations;
+
+    AvailabilityChecks(History history, Set<Integer> sites, FaultFigures figures, Violations violations) {
+        this.history = history;
+        this.sites = sites;
+        this.connectivity = new Connectivity(history, sites);
+        this.figures = figures;
+        this.violations = violations;
+    }
+
+    void run() {
+        List<FaultWindow> partitions = history.faults().stream()
+                .filter(fault -> fault.effect() == Effect.CUT_OFF)
+                .toList();
+        for (Attempt attempt : history.attempts()) {
+            if (attempt.sqlState != null && !SqlStates.isExpected(attempt.sqlState)) {
+                violations.add(Check.UNEXPECTED_ERROR, attempt);
+            } else if (connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)) {
+                checkConnectedAttempt(attempt);
+            } else {
+                partitions.forEach(partition -> checkCutOffAttempt(attempt, partition));
+            }
+        }
+        history.attempts().stream()
+                .map(attempt -> attempt.site)
+                .distinct()
+                .filter(sites::contains)
+                .forEach(this::checkStalls);
+        for (Connectivity.Recovery recovery : connectivity.getRecoveries()) {
+            long durationMicros = recovery.endMicros() - recovery.startMicros();
+            figures.recordRecovery(recovery.startMicros(), durationMicros);
+            if (durationMicros > RECOVERY_LIMIT_MICROS) {
+                violations.add(Check.RECOVERY, describePeriod(recovery.site(), recovery.startMicros(), durationMicros));
+            }
+        }
+    }
+
+    private void checkConnectedAttempt(Attempt attempt) {
+        figures.recordAttempt(attempt);
+        if (attempt.longestWaitMicros > RESPONSE_LIMIT_MICROS) {
+            violations.add(Check.RESPONSE_TIME, attempt);
+        }
+        if (!SqlStates.isNormal(attempt.sqlState)) {
+            violations.add(Check.AVAILABILITY, attempt);
+        }
+    }
+
+    private void checkCutOffAttempt(Attempt attempt, FaultWindow partition) {
+        if (!partition.sites().contains(attempt.site)
+                || attempt.startMicros < partition.startMicros()
+                || attempt.endMicros > partition.endMicros()) {
+            return;
+        }
+        boolean isCorrect;
+        if (attempt.startMicros < partition.startMicros() + OrderChecks.LEASE_MICROS) {
+            isCorrect = !attempt.isAcknowledgedUpdate() && !SqlStates.isConnectionFailure(attempt.sqlState);
+        } else if (attempt.readMode == ReadMode.STALE && !attempt.isUpdate) {
+            isCorrect = attempt.outcome == Outcome.COMMITTED && attempt.isMarkedStale;
+        } else {
+            // A resolution may repeat an outcome that is already final.
+            isCorrect = attempt.resolution != null
+                    || (SqlStates.isRefusal(attempt.sqlState)
+                            && attempt.operations.stream().allMatch(Operation::isAppend));
+        }
+        if (!isCorrect) {
+            violations.add(
+                    Check.CUT_OFF_SERVICE,
+                    "cut off since %s: %s".formatted(HistoryClock.format(partition.startMicros()), attempt));
+        }
+    }
+
+    private void checkStalls(int site) {
+        TreeSet<Long> commitTimes = history.attempts().stream()
+                .filter(attempt -> attempt.site == site && attempt.isAcknowledgedUpdate())
+                .map(attempt -> attempt.endMicros)
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (Range<Long> period : connectivity.getConnectedPeriods(site)) {
+            long previousMicros = period.lowerEndpoint();
+            for (long micros : commitTimes.subSet(period.lowerEndpoint(), period.upperEndpoint())) {
+                checkStall(site, previousMicros, micros);
+                previousMicros = micros;
+            }
+            checkStall(site, previousMicros, period.upperEndpoint());
+        }
+    }
+
+    private void checkStall(int site, long startMicros, long endMicros) {
+        figures.recordStall(endMicros, endMicros - startMicros);
+        if (endMicros - startMicros > RESPONSE_LIMIT_MICROS) {
+            violations.add(Check.STALL, describePeriod(site, startMicros, endMicros - startMicros));
+        }
+    }
+
+    private static String describePeriod(int site, long startMicros, long durationMicros) {
+        return "site=%d for %,d ms from %s".formatted(site, durationMicros / 1000, HistoryClock.format(startMicros));
+    }
+}

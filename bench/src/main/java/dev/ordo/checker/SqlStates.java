@@ -1,0 +1,44 @@
+package dev.ordo.checker;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What each documented SQLSTATE tells a client. */
+final class SqlStates {
+    static final String OVERLOAD = "53000";
+    static final String DUPLICATE_REQUEST = "OD001";
+    static final String REQUEST_ABORTED = "OD002";
+
+    /** Conflicts (40P01 is PostgreSQL's deadlock), overload, and used request ids. */
+    private static final Set<String> NORMAL_ABORTS =
+            Set.of("40001", "40P01", OVERLOAD, DUPLICATE_REQUEST, REQUEST_ABORTED);
+
+    private static final Set<String> REFUSALS = Set.of("25006", "57P03");
+    /** A lost majority, and a shutdown. */
+    private static final Set<String> INTERRUPTIONS = Set.of("40003", "57P01");
+
+    private SqlStates() {}
+
+    /** Returns whether a site in contact with a majority may give this answer. Null stands for success. */
+    static boolean isNormal(@Nullable String sqlState) {
+        return sqlState == null || NORMAL_ABORTS.contains(sqlState);
+    }
+
+    /** Returns whether this is the answer of a cut-off or recovering site. */
+    static boolean isRefusal(@Nullable String sqlState) {
+        return sqlState != null && REFUSALS.contains(sqlState);
+    }
+
+    static boolean isDefiniteAbort(String sqlState) {
+        return isNormal(sqlState) || isRefusal(sqlState);
+    }
+
+    static boolean isConnectionFailure(@Nullable String sqlState) {
+        return sqlState != null && sqlState.startsWith("08");
+    }
+
+    /** Returns whether any fault explains this answer. */
+    static boolean isExpected(String sqlState) {
+        return isDefiniteAbort(sqlState) || isConnectionFailure(sqlState) || INTERRUPTIONS.contains(sqlState);
+    }
+}

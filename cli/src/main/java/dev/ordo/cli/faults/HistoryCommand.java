@@ -1,0 +1,120 @@
+package dev.ordo.cli.faults;
+
+import dev.ordo.bench.Endpoint;
+import dev.ordo.checker.Burst;
+import dev.ordo.checker.HistoryAnalysis;
+import dev.ordo.checker.HistoryDirectory;
+import dev.ordo.checker.ListTable;
+import dev.ordo.checker.Recorder;
+import dev.ordo.cli.bench.TargetOptions;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ordo history}. */
+@Command(name = "history", description = "Records what clients send and receive, and checks it against the promises.")
+public final class HistoryCommand {
+    static final String BURST_READY = "ready";
+
+    @Command(name = "init", description = "Replaces the table history_lists, and deletes the last history's files.")
+    void initializeHistory(@Mixin TargetOptions target) throws IOException, SQLException {
+        ListTable.create(target.getEndpoints(false).getFirst(), new HistoryDirectory(target.getResultDirectory()));
+    }
+
+    @Command(name = "record", description = "Runs the list-append workload, and records it.", showDefaultValues = true)
+    void recordHistory(
+            @Mixin TargetOptions target,
+            @Option(
+                            names = "--duration",
+                            paramLabel = "SECONDS",
+                            defaultValue = "30",
+                            description = "The run's length.")
+                    int durationSeconds,
+            @Option(
+                            names = "--clients",
+                            paramLabel = "N",
+                            defaultValue = "8",
+                            description = "Connections at each site that run random transactions.")
+                    int clientCount,
+            @Option(
+                            names = "--roaming-clients",
+                            paramLabel = "N",
+                            defaultValue = "8",
+                            description = "Clients that move between sites. Use 0 for PostgreSQL.")
+                    int roamingClientCount,
+            @Option(
+                            names = "--first-site",
+                            paramLabel = "N",
+                            defaultValue = "1",
+                            description = "The number of the first --url's site.")
+                    int firstSite)
+            throws IOException, SQLException, InterruptedException {
+        var settings = new Recorder.Settings(target.getEndpoints(false), firstSite, clientCount, roamingClientCount);
+        try (var _ = Recorder.start(settings, new HistoryDirectory(target.getResultDirectory()))) {
+            Thread.sleep(Duration.ofSeconds(durationSeconds));
+        }
+    }
+
+    @Command(
+            name = "check",
+            description = "Saves all sites' final lists, checks the history, and exits with 1 on a violation.",
+            showDefaultValues = true)
+    int checkHistory(
+            @Mixin TargetOptions target,
+            @Option(
+                            names = "--clock-skew",
+                            paramLabel = "MS",
+                            defaultValue = "0",
+                            description = "The most that the recorders' clocks differed.")
+                    int clockSkewMillis,
+            @Option(names = "--offline", description = "Uses the final lists that an earlier check saved.")
+                    boolean isOffline)
+            throws IOException, SQLException, InterruptedException {
+        var directory = new HistoryDirectory(target.getResultDirectory());
+        if (!isOffline) {
+            ListTable.saveFinalLists(target.getEndpoints(false), directory);
+        }
+        HistoryAnalysis analysis = HistoryAnalysis.analyze(directory, Duration.ofMillis(clockSkewMillis));
+        analysis.print(System.out);
+        return analysis.getFailedChecks().isEmpty() ? 0 : 1;
+    }
+
+    @Command(
+            name = "burst",
+            description =
+                    "Opens many connections to one site, prints `ready`, and sends an append on each when standard input ends.")
+    int sendBurst(
+            @Mixin TargetOptions target,
+            @Option(
+                            names = "--site",
+                            paramLabel = "N",
+                            required = true,
+                            description = "The site that receives the appends.")
+                    int site,
+            @Option(names = "--connections", paramLabel = "N", required = true, description = "The number of appends.")
+                    int connectionCount,
+            @Option(
+                            names = "--resolve-at",
+                            paramLabel = "N",
+                            required = true,
+                            description = "The site that resolves unknown outcomes.")
+                    int resolvingSite)
+            throws IOException, SQLException, InterruptedException {
+        List<Endpoint> endpoints = target.getEndpoints(false);
+        if (Math.min(site, resolvingSite) < 1 || Math.max(site, resolvingSite) > endpoints.size()) {
+            throw new IllegalArgumentException("--site and --resolve-at must be between 1 and " + endpoints.size());
+        }
+        var directory = new HistoryDirectory(target.getResultDirectory());
+        try (var burst = new Burst(endpoints.get(site - 1), site, connectionCount, directory)) {
+            burst.prepare();
+            System.out.println(BURST_READY);
+            System.in.readAllBytes();
+            burst.send();
+            return burst.resolveRequests(endpoints.get(resolvingSite - 1), resolvingSite) == 0 ? 0 : 1;
+        }
+    }
+}
