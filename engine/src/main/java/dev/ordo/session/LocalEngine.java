@@ -4,7 +4,9 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.Store;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -15,32 +17,39 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A single site in memory, for tests of the layers above the engine. Its order is immediate, its one thread does all
- * background work, and its oracle replays every certified transaction.
+ * A single site without a log or a network, for tests and for warming up the JIT compiler. Its order is immediate, and
+ * its one thread does all background work.
  */
 public final class LocalEngine implements AutoCloseable {
     private static final int SITE_ID = 1;
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("local-engine").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final Store store;
     private final Engine engine;
     private long lastSeqno = 1;
     private long lastCounter;
 
-    private LocalEngine(String password) {
-        MemoryStore store = new MemoryStore();
+    private LocalEngine(String password, Store store, boolean isOracleEnabled) {
+        this.store = store;
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         Engine.createFoundingState(
                 store,
                 new Configuration(1, List.of(new Configuration.Site(SITE_ID, true, "local"))),
                 ScramVerifier.create(password).format());
-        EngineConfig config = new EngineConfig(SITE_ID, 0, true, true);
+        EngineConfig config = new EngineConfig(SITE_ID, 0, true, isOracleEnabled);
         engine = new Engine(
                 config, store, new LoopbackCluster(), new ExecutorScheduler(), new SplittableRandom(), List.of());
     }
 
-    /** Starts a site whose user {@code ordo} has password. Statements wait for its first lease, which is immediate. */
+    /** Starts a site in memory, with the oracle on, whose user {@code ordo} has password. */
     public static LocalEngine start(String password) {
-        LocalEngine local = new LocalEngine(password);
+        return start(password, new MemoryStore(), true);
+    }
+
+    /** Starts a site on emptyStore, which the caller closes after this engine. */
+    public static LocalEngine start(String password, Store emptyStore, boolean isOracleEnabled) {
+        LocalEngine local = new LocalEngine(password, emptyStore, isOracleEnabled);
         local.engine.start();
         return local;
     }
@@ -52,7 +61,8 @@ public final class LocalEngine implements AutoCloseable {
     @Override
     public void close() {
         engine.close();
-        CompletableFuture.runAsync(executor::shutdownNow, executor).join();
+        CompletableFuture.runAsync(executor::shutdown, executor).join();
+        executor.close();
     }
 
     private final class ExecutorScheduler implements Scheduler {
@@ -87,8 +97,11 @@ public final class LocalEngine implements AutoCloseable {
         @Override
         public void submit(byte[] payload) {
             Entry entry = new Entry(++lastSeqno, 0, 0, new Payload(SITE_ID, 0, ++lastCounter, false, payload));
-            engine.applyEntry(engine.decodeEntry(entry));
+            DecodedEntry decoded = engine.decodeEntry(entry);
+            engine.prefetch(decoded);
+            engine.applyEntry(decoded);
             engine.publish(0);
+            store.advanceDurableLogSeqno(lastSeqno);
         }
 
         @Override
