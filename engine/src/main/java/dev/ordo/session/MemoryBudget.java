@@ -4,7 +4,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that the read and write sets of all open transactions take together. */
+/** Bounds the heap that all open transactions take together: their read and write sets, sorts and hash tables. */
 final class MemoryBudget {
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
@@ -22,13 +22,16 @@ final class MemoryBudget {
     }
 
     void release(long byteCount) {
-        reservedBytes.addAndGet(-byteCount);
+        if (byteCount != 0) {
+            reservedBytes.addAndGet(-byteCount);
+        }
     }
 
     SqlException createExhaustedError() {
         return new SqlException(
                         SqlState.OUT_OF_MEMORY,
-                        "transaction aborted: the open transactions of this site exceed limitBytes=" + limitBytes)
-                .withHint("Split the transaction, run fewer large ones at once, or give the site a larger heap.");
+                        "out of memory: the open transactions of this site exceed limitBytes=" + limitBytes)
+                .withHint(
+                        "Run fewer large transactions and queries at once, split them, or give the site a larger heap.");
     }
 }

@@ -48,6 +48,7 @@ final class OriginContext implements ExecutionContext {
     private boolean isReplayable;
     private long statementTimestamp;
     private long chargedRowCount;
+    private long reservedByteCount;
 
     private long[] capturedValues = NO_VALUES;
     private int capturedLength;
@@ -74,6 +75,13 @@ final class OriginContext implements ExecutionContext {
         chargedRowCount = 0;
 
         capturedLength = 0;
+    }
+
+    /** Returns the memory reserved since the last call. The caller releases it. */
+    long takeReservedByteCount() {
+        long byteCount = reservedByteCount;
+        reservedByteCount = 0;
+        return byteCount;
     }
 
     /** Lets a streaming result continue on a worker. */
@@ -254,6 +262,15 @@ final class OriginContext implements ExecutionContext {
             }
             client.checkInterrupted();
         }
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+        isReplayable = false;
+        if (!connection.site.memory.tryReserve(byteCount)) {
+            throw connection.site.memory.createExhaustedError();
+        }
+        reservedByteCount += byteCount;
     }
 
     @Override

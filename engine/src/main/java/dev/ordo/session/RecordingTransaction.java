@@ -195,10 +195,8 @@ final class RecordingTransaction extends BufferedTransaction {
     /** Releases the claims and the memory reservation. A commit holds them until its outcome is published. */
     void releaseResources() {
         releaseClaimsFrom(0);
-        if (reservedByteCount > 0) {
-            site.memory.release(reservedByteCount);
-            reservedByteCount = 0;
-        }
+        site.memory.release(reservedByteCount);
+        reservedByteCount = 0;
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.RequestTable;
@@ -15,6 +16,7 @@ import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -38,6 +40,12 @@ public final class Transaction {
 
     private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(1);
     private static final int MAX_BUFFERED_ROW_COUNT = 1000;
+    private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+    /** A transaction whose results exceed this size stops keeping them, and is not replayed. */
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    private static final int VALUE_OVERHEAD_BYTES = 24;
 
     private final Connection connection;
     private final SiteServices site;
@@ -50,7 +58,11 @@ public final class Transaction {
 
     private long snapshotSeqno;
     private long snapshotNanos;
+    private long retainedByteCount;
     private boolean isEnded;
+
+    /** The streaming results that hold memory, or null if there has been none. */
+    private @Nullable List<Remainder> openRemainders;
 
     Transaction(Connection connection, TransactionOptions options) {
         this.connection = connection;
@@ -195,6 +207,7 @@ public final class Transaction {
         }
         CompletableFuture<Long> outcome;
         try {
+            closeRemainders();
             current.closeCursors(0);
             if (context.hasDeferredChecks()) {
                 runGuarded(current, mode, () -> checkDeferredConstraints(current));
@@ -214,6 +227,7 @@ public final class Transaction {
     /** Ends the transaction without effect. It does nothing if the transaction has ended, or is committing. */
     public void rollback() {
         isEnded = true;
+        closeRemainders();
         if (recording != null) {
             recording.releaseSnapshot();
             recording.releaseResources();
@@ -290,6 +304,8 @@ public final class Transaction {
                 throw createSnapshotExpiredError(expired);
             }
             throw e;
+        } finally {
+            site.memory.release(context.takeReservedByteCount());
         }
     }
 
@@ -297,9 +313,11 @@ public final class Transaction {
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
         StatementResult source = statement.execute(parameters, current, context);
         List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
+        long byteCount = 0;
         for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
             rows.add(row);
-            if (rows.size() > MAX_BUFFERED_ROW_COUNT) {
+            byteCount += estimateRowBytes(row);
+            if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
                 if (current.getReadMode() == ReadMode.NON_BLOCKING) {
                     throw WouldBlockException.INSTANCE;
                 }
@@ -310,7 +328,36 @@ public final class Transaction {
         BufferedResult buffered = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
         source.close();
         current.closeStatementCursors();
+        retainedByteCount += byteCount;
+        if (retainedByteCount > MAX_RETAINED_BYTES) {
+            current.disableReplay();
+        }
         return new QueryResult(buffered, null);
+    }
+
+    private static long estimateRowBytes(@Nullable Object[] row) {
+        long byteCount = 0;
+        for (Object value : row) {
+            byteCount += estimateValueBytes(value);
+        }
+        return byteCount;
+    }
+
+    private static long estimateValueBytes(@Nullable Object value) {
+        return VALUE_OVERHEAD_BYTES
+                + switch (value) {
+                    case String text -> text.length();
+                    case byte[] bytes -> bytes.length;
+                    case Jsonb document -> document.toString().length();
+                    case List<?> members -> estimateRowBytes(members.toArray());
+                    case null, default -> 0;
+                };
+    }
+
+    private void closeRemainders() {
+        while (openRemainders != null && !openRemainders.isEmpty()) {
+            openRemainders.getLast().close();
+        }
     }
 
     private static SqlException createSnapshotExpiredError(SnapshotExpiredException cause) {
@@ -323,10 +370,13 @@ public final class Transaction {
     private final class Remainder implements StatementResult {
         private final StatementResult source;
         private final RecordingTransaction owner;
+        private long reservedByteCount = context.takeReservedByteCount();
 
         Remainder(StatementResult source, RecordingTransaction owner) {
             this.source = source;
             this.owner = owner;
+            openRemainders = openRemainders != null ? openRemainders : new ArrayList<>();
+            openRemainders.add(this);
         }
 
         @Override
@@ -340,6 +390,8 @@ public final class Transaction {
                 return source.nextRow();
             } catch (SnapshotExpiredException e) {
                 throw createSnapshotExpiredError(e);
+            } finally {
+                reservedByteCount += context.takeReservedByteCount();
             }
         }
 
@@ -356,6 +408,9 @@ public final class Transaction {
         @Override
         public void close() {
             source.close();
+            site.memory.release(reservedByteCount);
+            reservedByteCount = 0;
+            Objects.requireNonNull(openRemainders).remove(this);
         }
     }
 }

@@ -32,6 +32,9 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called when a recorded cursor is closed, with the range that it consumed. */
     protected void recordRange(byte[] start, byte[] end, long rowCount) {}
 
+    /** Called with the size of each stored value that is read, except by an unrecorded scan. It may throw. */
+    protected void checkValueRead(int byteCount) {}
+
     /** Called before each write. It may throw to refuse it. */
     protected void checkWrite(Write write) {}
 
@@ -53,7 +56,7 @@ public class BufferedTransaction implements KeyValueTransaction {
         }
         VersionedValue row = state.get(key, readMode);
         recordRead(row == null ? Read.Kind.ABSENT : Read.Kind.VALUE, key);
-        return row == null ? null : row.value();
+        return getValue(row);
     }
 
     @Override
@@ -75,7 +78,15 @@ public class BufferedTransaction implements KeyValueTransaction {
             return ownWrite.value();
         }
         VersionedValue row = state.get(key, readMode);
-        return row == null ? null : row.value();
+        return getValue(row);
+    }
+
+    private byte @Nullable [] getValue(@Nullable VersionedValue row) {
+        if (row == null) {
+            return null;
+        }
+        checkValueRead(row.value().length);
+        return row.value();
     }
 
     @Override
@@ -218,6 +229,9 @@ public class BufferedTransaction implements KeyValueTransaction {
                 Write ownWrite = buffer.find(key);
                 byte[] visibleValue = ownWrite == null ? storedRows.getValue() : ownWrite.value();
                 if (visibleValue != null) {
+                    if (isRecorded) {
+                        checkValueRead(visibleValue.length);
+                    }
                     value = visibleValue;
                     return true;
                 }

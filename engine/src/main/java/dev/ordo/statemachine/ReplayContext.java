@@ -126,6 +126,11 @@ final class ReplayContext implements ExecutionContext {
         }
     }
 
+    @Override
+    public void reserveMemory(long byteCount) {
+        throw new Abort("replay needs more than 1 MiB for sorting or hashing");
+    }
+
     /** Drops the notice: the client has got those of the first execution. */
     @Override
     public void sendNotice(String severity, SqlException notice) {}

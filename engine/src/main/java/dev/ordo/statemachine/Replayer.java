@@ -28,7 +28,7 @@ public final class Replayer {
     /** The budget of one transaction's replay, in rows read or written. */
     public static final int MAX_ROW_COUNT = 10_000;
 
-    /** The budget of one transaction's replay in bytes written. */
+    /** The budget of one transaction's replay in bytes read, and in bytes written. */
     private static final int MAX_BYTE_COUNT = 4 << 20;
 
     /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
@@ -105,8 +105,18 @@ public final class Replayer {
 
     /** A write buffer that enforces the replay budget. */
     private static final class ReplayTransaction extends BufferedTransaction {
+        private long readByteCount;
+
         ReplayTransaction(StoreReader state, ReadMode mode) {
             super(state, mode);
+        }
+
+        @Override
+        protected void checkValueRead(int byteCount) {
+            readByteCount += byteCount;
+            if (readByteCount > MAX_BYTE_COUNT) {
+                throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+            }
         }
 
         @Override

@@ -166,6 +166,19 @@ class ReplayTest {
     }
 
     @Test
+    void certifiesTheReadsOfAStreamingResult() {
+        client.run("INSERT INTO sales (id, token) SELECT i, repeat('x', 100000) FROM generate_series(1, 30) i");
+        QueryResult result = client.execute("SELECT token FROM sales");
+        assertThat(result.isBuffered()).isFalse();
+        client.execute(INCREMENT, 1);
+        assertThat(readRows(result)).hasSize(30);
+        cluster.settle();
+        rival.run("DELETE FROM sales WHERE id = 30");
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
     void maintainsAnIndexThatWasCreatedMeanwhile() {
         client.execute("INSERT INTO sales (id, token) VALUES (1, 'a')");
         rival.run("CREATE UNIQUE INDEX ON sales (token)");
