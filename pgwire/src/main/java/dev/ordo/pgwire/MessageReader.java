@@ -7,11 +7,20 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 
 /** A connection's input buffer. It frames frontend messages and decodes the fields of the current one. */
 final class MessageReader {
     private static final int INITIAL_CAPACITY = 256;
-    private static final int MAX_IDLE_CAPACITY = 16 << 10;
+    private static final int MAX_IDLE_CAPACITY = 8 << 10;
+    private static final int LARGE_MESSAGE_BYTES = 256 << 10;
+
+    private final Semaphore largeMessageBudget;
+
+    /** The part of the budget that is held, from a large message's header until the message has been handled. */
+    private int reservedBytes;
+
+    private boolean isReservedMessageComplete;
 
     private byte[] buffer = new byte[INITIAL_CAPACITY];
     private int end;
@@ -22,18 +31,17 @@ final class MessageReader {
     private int messageEnd;
     private char messageType;
 
+    MessageReader(Semaphore largeMessageBudget) {
+        this.largeMessageBudget = largeMessageBudget;
+    }
+
     /** Appends received bytes, which invalidates the current message. */
     void append(ByteBuf data) {
         int length = data.readableBytes();
         int retainedLength = getBufferedLength();
         if (retainedLength == 0 || end + length > buffer.length) {
             int requiredLength = retainedLength + length;
-            byte[] target = buffer;
-            if (requiredLength > buffer.length) {
-                target = new byte[2 * requiredLength];
-            } else if (buffer.length > MAX_IDLE_CAPACITY && requiredLength < buffer.length / 16) {
-                target = new byte[Math.max(INITIAL_CAPACITY, 2 * requiredLength)];
-            }
+            byte[] target = requiredLength > buffer.length ? new byte[requiredLength + requiredLength / 2] : buffer;
             System.arraycopy(buffer, messageEnd, target, 0, retainedLength);
             buffer = target;
             position = 0;
@@ -44,6 +52,23 @@ final class MessageReader {
         end += length;
     }
 
+    /** Frees a large buffer that has no data left, which invalidates the current message. */
+    void trim() {
+        if (buffer.length > MAX_IDLE_CAPACITY && getBufferedLength() == 0) {
+            buffer = new byte[INITIAL_CAPACITY];
+            position = 0;
+            messageEnd = 0;
+            end = 0;
+        }
+    }
+
+    /** Returns the memory of the last large message to the site's budget. */
+    void releaseBudget() {
+        largeMessageBudget.release(reservedBytes);
+        reservedBytes = 0;
+        isReservedMessageComplete = false;
+    }
+
     /** Returns the number of bytes that follow the current message. */
     int getBufferedLength() {
         return end - messageEnd;
@@ -51,6 +76,9 @@ final class MessageReader {
 
     /** Advances to the next message. Returns false if it is incomplete. */
     boolean nextMessage(int maxMessageBytes) {
+        if (isReservedMessageComplete) {
+            releaseBudget();
+        }
         int typeIndex = messageEnd;
         if (!frameMessage(typeIndex + 1, maxMessageBytes)) {
             return false;
@@ -77,9 +105,19 @@ final class MessageReader {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "messageBytes=%d exceeds maxMessageBytes=%d".formatted(length, maxMessageBytes));
         }
+        if (length > LARGE_MESSAGE_BYTES && reservedBytes == 0) {
+            if (!largeMessageBudget.tryAcquire(length)) {
+                throw new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "the site has no memory for messageBytes=%d while it handles other large messages; retry later"
+                                .formatted(length));
+            }
+            reservedBytes = length;
+        }
         if (end - lengthIndex < length) {
             return false;
         }
+        isReservedMessageComplete = reservedBytes > 0;
         position = lengthIndex + Integer.BYTES;
         messageEnd = lengthIndex + length;
         return true;

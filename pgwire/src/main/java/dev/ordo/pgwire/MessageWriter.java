@@ -21,7 +21,7 @@ final class MessageWriter implements ResponseWriter {
     private static final int FULL_BYTES = 128 << 10;
 
     private static final int INITIAL_CAPACITY = 256;
-    private static final int MAX_IDLE_CAPACITY = 16 << 10;
+    private static final int MAX_IDLE_CAPACITY = 8 << 10;
     private static final int AUTHENTICATION_OK = 0;
     private static final int AUTHENTICATION_SASL = 10;
     private static final int AUTHENTICATION_SASL_CONTINUE = 11;
@@ -48,14 +48,18 @@ final class MessageWriter implements ResponseWriter {
         byte[] bytes = buffer.array();
         int heldLength = buffer.size() - releasedLength;
         ByteBuf released = allocator.ioBuffer(releasedLength).writeBytes(bytes, 0, releasedLength);
-        if (bytes.length > MAX_IDLE_CAPACITY && releasedLength < bytes.length / 4) {
-            buffer = new ByteWriter(INITIAL_CAPACITY);
-        }
         buffer.truncate(0);
         buffer.writeBytes(bytes, releasedLength, heldLength);
         basePosition += releasedLength;
         releasedLength = 0;
         return released;
+    }
+
+    /** Frees a large buffer that is empty. */
+    void trim() {
+        if (buffer.array().length > MAX_IDLE_CAPACITY && buffer.size() == 0) {
+            buffer = new ByteWriter(INITIAL_CAPACITY);
+        }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.ordo.pgwire;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import dev.ordo.session.client.ClientSessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -16,9 +15,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** A site's client listener. It owns its event loops and worker threads. */
@@ -28,14 +24,16 @@ public final class PgServer implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     private final EventLoopGroup eventLoops;
-    private final ExecutorService workers;
+    private final WorkerPool workers;
     private final ServerState state;
     private final Channel listener;
 
     private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory) throws IOException {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 config.ioThreadCount(), new DefaultThreadFactory("client-io"), NioIoHandler.newFactory());
-        workers = createWorkers(config.workerThreadCount());
+        workers = new WorkerPool(config.workerThreadCount());
+        long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
+        var _ = eventLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
         state = new ServerState(config, sessionFactory, workers);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
@@ -49,7 +47,12 @@ public final class PgServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         state.acceptedConnectionCount.increment();
-                        channel.pipeline().addLast(new StartupHandler(state, channel));
+                        if (state.startupPermits.tryAcquire()) {
+                            channel.pipeline().addLast(new StartupHandler(state, channel));
+                        } else {
+                            state.refusedConnectionCount.increment();
+                            var _ = channel.close();
+                        }
                     }
                 })
                 .bind(config.address())
@@ -62,19 +65,6 @@ public final class PgServer implements AutoCloseable {
                             .formatted(config.address(), binding.cause().getMessage()),
                     binding.cause());
         }
-    }
-
-    /** The queue is bounded by the connection limit, because a connection has at most one task. */
-    private static ExecutorService createWorkers(int threadCount) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                1,
-                TimeUnit.MINUTES,
-                new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory("client-worker", true));
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 
     /** Binds the listener and starts to accept clients. */
@@ -130,7 +120,7 @@ public final class PgServer implements AutoCloseable {
     }
 
     private void stopThreads() {
-        MoreExecutors.shutdownAndAwaitTermination(workers, STOP_TIMEOUT);
+        workers.stop(STOP_TIMEOUT);
         eventLoops
                 .shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .awaitUninterruptibly();

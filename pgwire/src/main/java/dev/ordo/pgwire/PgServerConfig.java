@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxConnections sessions beyond this count are refused with SQLSTATE 53300
  * @param maxMessageBytes a longer protocol message is refused with SQLSTATE 54000
  * @param ioThreadCount the event loops, which also run short statements
- * @param workerThreadCount the threads for statements that read from disk or run long
+ * @param workerThreadCount the threads for statements that read from disk; a long statement gets an extra one
  * @param authenticationTimeout a connection that has not authenticated within this time is closed
  */
 public record PgServerConfig(
@@ -26,7 +26,7 @@ public record PgServerConfig(
         int workerThreadCount,
         Duration authenticationTimeout) {
     public static final int DEFAULT_MAX_CONNECTIONS = 20_000;
-    public static final int DEFAULT_MAX_MESSAGE_BYTES = 64 << 20;
+    public static final int DEFAULT_MAX_MESSAGE_BYTES = 16 << 20;
     public static final int DEFAULT_WORKER_THREAD_COUNT = 64;
     public static final Duration DEFAULT_AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
 

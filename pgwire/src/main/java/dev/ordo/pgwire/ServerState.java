@@ -8,12 +8,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one {@link PgServer} share. Thread-safe. */
 final class ServerState {
+    /** The limit on connections that have not authenticated yet. */
+    private static final int MAX_STARTUP_COUNT = 10_000;
+
+    final Semaphore startupPermits = new Semaphore(MAX_STARTUP_COUNT);
+
+    /** The bytes that the large messages of all connections may have in all: a 32nd of the heap. */
+    final Semaphore largeMessageBudget;
+
     final PgServerConfig config;
     final ClientSessionFactory sessionFactory;
     final Executor workers;
@@ -31,6 +40,8 @@ final class ServerState {
         this.config = config;
         this.sessionFactory = sessionFactory;
         this.workers = workers;
+        this.largeMessageBudget = new Semaphore(
+                Math.clamp(Runtime.getRuntime().maxMemory() / 32, config.maxMessageBytes(), Integer.MAX_VALUE));
     }
 
     /** Returns the session's process id, or throws if the server accepts no further session. */

@@ -140,6 +140,10 @@ final class SessionHandler extends ConnectionHandler {
         if (!channel.isWritable()) {
             state = State.AWAITING_WRITABILITY;
         }
+        if (!session.isCopyingIn()) {
+            reader.trim();
+            writer.trim();
+        }
         startIdleTimeout();
     }
 
@@ -231,7 +235,8 @@ final class SessionHandler extends ConnectionHandler {
     }
 
     private void closeSession() {
-        server.unregisterSession(processId);
+        reader.releaseBudget();
         session.close();
+        server.unregisterSession(processId);
     }
 }

@@ -43,7 +43,7 @@ final class StartupHandler extends ConnectionHandler {
     private int encryptionRequestCount;
 
     StartupHandler(ServerState server, Channel channel) {
-        super(server, channel, new MessageReader(), new MessageWriter(server.errorCount));
+        super(server, channel, new MessageReader(server.largeMessageBudget), new MessageWriter(server.errorCount));
         this.timeout = channel.eventLoop()
                 .schedule(this::close, server.config.authenticationTimeout().toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -51,6 +51,7 @@ final class StartupHandler extends ConnectionHandler {
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         timeout.cancel(false);
+        server.startupPermits.release();
     }
 
     @Override

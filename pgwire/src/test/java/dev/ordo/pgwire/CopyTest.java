@@ -54,7 +54,7 @@ class CopyTest extends ServerFixture {
     @ValueSource(
             strings = {
                 "id,body\n1,\"a,\"\"é\"\"\nb\"\n2,\n3,\"\"\n",
-                "\ufeffid,body\r\n1,\"a,\"\"é\"\"\nb\"\r\n\r\n2,\r\n3,\"\"\r\n\r\n",
+                "\ufeffid,body\r\n1,\"a,\"\"é\"\"\nb\"\r\n  \r\n2,\r\n3,\"\"\r\n\r\n",
                 "\nid,body\r1,\"a,\"\"é\"\"\nb\"\r2,\r\"3\",\"\""
             })
     void readsCsvHoweverItIsSaved(String data) throws IOException {
@@ -89,6 +89,8 @@ class CopyTest extends ServerFixture {
         assertThat(copyIn("CSV", "1,é\n".getBytes(ISO_8859_1))).startsWith("E:22021");
         assertThat(client.lastReport.get('H')).contains("ENCODING");
         assertThat(copyIn("CSV", "1,\"a\n2,b\n")).startsWith("E:22P04");
+        assertThat(copyIn("CSV HEADER", "body,id\n1,2\n")).startsWith("E:22P04");
+        assertThat(client.lastReport.get('M')).contains("header line");
         assertThat(copyIn("CSV", "1,a,b\n")).startsWith("E:22P04");
         assertThat(copyIn("CSV", "1,a\n\\.\n2,b\n")).startsWith("E:22P04");
         assertThat(copyIn("BINARY", "1,a\n")).startsWith("E:22P04");

@@ -57,6 +57,17 @@ class InterruptionTest extends ServerFixture {
     }
 
     @Test
+    void sleepingStatementsDoNotOccupyAllWorkers() throws IOException {
+        try (WireClient thirdClient = server.connect()) {
+            startOnWorker("SELECT pg_sleep(600)");
+            thirdClient.add('Q', "SELECT pg_sleep(600)").send();
+            for (int index = 0; index < 3; index++) {
+                assertThat(otherClient.queryRows("SELECT pg_sleep(0.01)")).hasSize(1);
+            }
+        }
+    }
+
+    @Test
     void statementTimeoutCancelsTheStatement() throws IOException {
         client.queryRows("SET statement_timeout = 50");
         assertThat(client.query(ENDLESS_QUERY)).endsWith("E:57014", "Z:I");

@@ -11,7 +11,7 @@ import java.util.List;
  */
 abstract class CopyRowReader {
     /** The size limit of one row's data. */
-    static final int MAX_ROW_BYTES = 64 << 20;
+    static final int MAX_ROW_BYTES = 16 << 20;
 
     static final int NULL_LENGTH = -1;
 

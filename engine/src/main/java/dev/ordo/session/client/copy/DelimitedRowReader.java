@@ -5,12 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.ordo.session.client.copy.CopyOptions.Format;
 import dev.ordo.session.client.copy.CopyOptions.Header;
 import dev.ordo.sql.error.SqlException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Reads COPY's text and CSV formats. Lines end in LF, CRLF or CR. Unlike PostgreSQL, it skips a leading UTF-8 byte
- * order mark, and empty lines where a row has several columns.
+ * order mark, and blank lines where a row has several columns.
  */
 final class DelimitedRowReader extends CopyRowReader {
     private static final byte[] UTF_8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
@@ -121,7 +122,7 @@ final class DelimitedRowReader extends CopyRowReader {
 
     /** Returns whether the line is a row of data. */
     private boolean readLine(int start, int lineEnd) {
-        if (start == lineEnd && (hasReadEndMarker || fieldStarts.length > 1)) {
+        if ((hasReadEndMarker || fieldStarts.length > 1) && isBlank(start, lineEnd)) {
             return false;
         }
         if (hasReadEndMarker) {
@@ -135,30 +136,50 @@ final class DelimitedRowReader extends CopyRowReader {
             splitFields(start, lineEnd);
             return true;
         }
-        if (options.header() == Header.MATCH) {
-            splitFields(start, lineEnd);
-            checkHeader();
-        }
+        checkHeader(start, lineEnd);
         isHeaderPending = false;
         return false;
     }
 
-    private void checkHeader() {
-        for (int field = 0; field < fieldStarts.length; field++) {
-            String name =
-                    new String(fieldBytes, fieldStarts[field], Math.max(0, fieldLengths[field]), options.charset());
-            if (!name.equals(columnNames.get(field))) {
-                throw createFormatError("column name mismatch in header line field %d: got \"%s\", expected \"%s\""
-                        .formatted(field + 1, name, columnNames.get(field)));
-            }
+    private boolean isBlank(int start, int lineEnd) {
+        int index = start;
+        while (index < lineEnd && buffer[index] == ' ' && options.delimiter() != ' ') {
+            index++;
+        }
+        return index == lineEnd;
+    }
+
+    /** Without MATCH, any header is accepted but one that lists the columns in another order. */
+    private void checkHeader(int start, int lineEnd) {
+        List<String> names = new ArrayList<>();
+        reserveFieldBytes(lineEnd - start);
+        for (int index = start; index <= lineEnd && names.size() <= columnNames.size(); index++) {
+            fieldBytesLength = 0;
+            index = decodeField(index, lineEnd);
+            names.add(new String(fieldBytes, 0, fieldBytesLength, options.charset()));
+        }
+        boolean isPermutation = names.size() == columnNames.size() && names.containsAll(columnNames);
+        if ((options.header() == Header.MATCH || isPermutation) && !names.equals(columnNames)) {
+            throw createFormatError("column name mismatch in header line: got \"%s\", expected the columns %s"
+                            .formatted(abbreviateLine(start, lineEnd), String.join(", ", columnNames)))
+                    .withHint("List the columns after the table name, in the order of the data.");
         }
     }
 
-    private void splitFields(int start, int lineEnd) {
-        if (fieldBytes.length < lineEnd - start) {
-            fieldBytes = new byte[2 * (lineEnd - start)];
+    /** Empties {@code fieldBytes}. Decoding never lengthens a line. */
+    private void reserveFieldBytes(int lineLength) {
+        if (fieldBytes.length < lineLength) {
+            fieldBytes = new byte[2 * lineLength];
         }
         fieldBytesLength = 0;
+    }
+
+    private int decodeField(int start, int lineEnd) {
+        return isCsv ? decodeCsvField(start, lineEnd) : decodeTextField(start, lineEnd);
+    }
+
+    private void splitFields(int start, int lineEnd) {
+        reserveFieldBytes(lineEnd - start);
         byte[] nullMarker = options.nullMarker();
         int index = start;
         for (int field = 0; field < fieldStarts.length; field++) {
@@ -166,7 +187,7 @@ final class DelimitedRowReader extends CopyRowReader {
                 throw createMissingDataError(field, start, lineEnd);
             }
             int valueStart = fieldBytesLength;
-            int fieldEnd = isCsv ? decodeCsvField(index, lineEnd) : decodeTextField(index, lineEnd);
+            int fieldEnd = decodeField(index, lineEnd);
             boolean isNull = Arrays.equals(buffer, index, fieldEnd, nullMarker, 0, nullMarker.length)
                     ? !options.forceNotNull()[field]
                     : options.forceNull()[field]

@@ -1,0 +1,67 @@
+package dev.ordo.pgwire;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads for statements that may block. A task that runs long, or sleeps, stops counting toward the pool's size,
+ * so that it does not delay disk reads, or the statement that would release the lock it waits for. The queue is bounded
+ * by the connection limit, because a connection has at most one task.
+ */
+final class WorkerPool implements Executor {
+    /** The period of {@link #resize}, and the duration from which a task counts as long. */
+    static final Duration RESIZE_INTERVAL = Duration.ofMillis(50);
+
+    private static final int MAX_LONG_TASK_COUNT = 1024;
+
+    private final int threadCount;
+    private final ThreadPoolExecutor pool;
+    private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
+
+    WorkerPool(int threadCount) {
+        this.threadCount = threadCount;
+        this.pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount + MAX_LONG_TASK_COUNT,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("client-worker", true));
+        pool.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        pool.execute(() -> {
+            startNanosByThread.put(Thread.currentThread(), System.nanoTime());
+            try {
+                task.run();
+            } finally {
+                startNanosByThread.remove(Thread.currentThread());
+            }
+        });
+    }
+
+    /** Allows one extra thread for each long task. */
+    void resize() {
+        long thresholdNanos = System.nanoTime() - RESIZE_INTERVAL.toNanos();
+        long longTaskCount = startNanosByThread.values().stream()
+                .filter(startNanos -> startNanos - thresholdNanos < 0)
+                .count();
+        int size = threadCount + (int) Math.min(longTaskCount, MAX_LONG_TASK_COUNT);
+        if (size != pool.getCorePoolSize()) {
+            pool.setCorePoolSize(size);
+        }
+    }
+
+    void stop(Duration timeout) {
+        MoreExecutors.shutdownAndAwaitTermination(pool, timeout);
+    }
+}
