@@ -145,18 +145,27 @@ public final class Broadcast {
     public void handleFrame(int sourceSiteId, byte[] frame) {
         beginEvent();
         Peer peer = getSender(sourceSiteId);
-        peer.heardDirectlyNanos = site.getNowNanos();
-        peer.heardNanos = site.getNowNanos();
+        peer.recordFrame(true);
         Message message = MessageCodec.decode(frame);
         if (!(message instanceof Relayed relayed)) {
             handleMessage(peer, message, true);
         } else if (relayed.destinationSiteId() == site.id) {
             Peer source = getSender(relayed.sourceSiteId());
-            source.heardNanos = site.getNowNanos();
+            source.recordFrame(false);
             handleMessage(source, MessageCodec.decode(relayed.frame()), false);
         } else if (relayed.sourceSiteId() == sourceSiteId) {
             peers.forward(relayed, frame);
         }
+    }
+
+    /**
+     * Reports that the site has closed an established connection for {@link Channel#CONTROL}, as its operating system does
+     * when its process dies. It then counts as failed without a timeout, until it is heard again. This call is optional.
+     */
+    public void handleDisconnect(int siteId) {
+        beginEvent();
+        getSender(siteId).recordDisconnect();
+        nextTimerNanos = 0;
     }
 
     /** Reports that all writes up to {@code writeId}, inclusive, are durable. */

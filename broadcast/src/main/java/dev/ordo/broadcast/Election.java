@@ -39,6 +39,7 @@ final class Election {
     /** The answer to send once the vote is durable. */
     private @Nullable VoteGrant unsentGrant;
 
+    private long viewEnteredNanos;
     private long grantedNanos;
     private long grantSet;
     private long requestedNanos;
@@ -253,8 +254,9 @@ final class Election {
     private boolean awaitsCandidate() {
         for (Peer peer : peers.getAll()) {
             SiteReport.Standing standing = peer.getStanding();
+            // A request follows the candidate's sync, which never ends if its disk has just stalled.
             boolean isSupported = vote.candidateSiteId() == 0
-                    ? !log.getLastPosition().isAfter(peer.lastPosition)
+                    ? site.isRecent(viewEnteredNanos) && !log.getLastPosition().isAfter(peer.lastPosition)
                     : vote.candidateSiteId() == peer.id;
             boolean isCampaigning = standing.view() == vote.view()
                     ? standing.role() == Role.CANDIDATE
@@ -280,11 +282,7 @@ final class Election {
             preVotedNanos = site.getNowNanos();
             randomDelayNanos = site.random.nextLong(turnNanos);
         }
-        int rank = Long.bitCount(peers.select(peer -> peer.isConnected
-                && peer.getStanding().isEligible()
-                && Candidacy.BEST_FIRST.compare(
-                                new Candidacy(peer.lastPosition, peer.report.placementCostMillis(), peer.id), candidacy)
-                        < 0));
+        int rank = Long.bitCount(peers.select(peer -> isBetterCandidate(peer, candidacy)));
         long delayNanos = Math.min(rank, MAX_RANK) * turnNanos;
         if (rank >= MAX_RANK || failedCampaignCount > 0) {
             delayNanos += randomDelayNanos;
@@ -292,6 +290,18 @@ final class Election {
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
             campaign(vote.view() + 1, reason);
         }
+    }
+
+    private static boolean isBetterCandidate(Peer peer, Candidacy own) {
+        SiteReport.Standing standing = peer.getStanding();
+        // Until its pre-vote arrives, the peer's log may be longer than it last reported.
+        boolean isPositionFinal = standing.seeksSequencer() || peer.lastPosition.isAfter(own.lastPosition());
+        Candidacy candidacy = new Candidacy(
+                isPositionFinal ? peer.lastPosition : own.lastPosition(), peer.report.placementCostMillis(), peer.id);
+        return peer.isConnected
+                && standing.isEligible()
+                && standing.role() == Role.FOLLOWER
+                && Candidacy.BEST_FIRST.compare(candidacy, own) < 0;
     }
 
     private void campaign(long view, View.Reason campaignReason) {
@@ -326,6 +336,7 @@ final class Election {
         sequencerId = 0;
         unsentGrant = null;
         preVotedNanos = 0;
+        viewEnteredNanos = site.getNowNanos();
         writeVote(new Vote(view, candidateSiteId, vote.isSuspect()));
     }
 

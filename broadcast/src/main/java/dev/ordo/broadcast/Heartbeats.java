@@ -6,6 +6,9 @@ import dev.ordo.broadcast.SiteReport.Standing;
 
 /** Reports this site's state to all others, periodically and when its standing changes, and takes in their reports. */
 final class Heartbeats {
+    /** The order counts as stalled when no entry has become stable for this many failure timeouts. */
+    private static final int PROGRESS_TIMEOUTS = 3;
+
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
@@ -17,6 +20,10 @@ final class Heartbeats {
     private final Placement placement;
     private Standing sentStanding = SiteReport.UNKNOWN.standing();
     private long sentNanos;
+    private long stableSeqno;
+    /** When an entry last became stable, or none was waiting to. */
+    private long progressNanos;
+
     private boolean wasConfigured;
     private boolean isShuttingDown;
 
@@ -64,7 +71,7 @@ final class Heartbeats {
         if (delivery.awaitsState()) {
             return Participation.STATE_TRANSFER;
         }
-        if (!SiteSet.contains(log.getRecipientSet(), site.id) || isExcludedBySequencer()) {
+        if (!SiteSet.contains(log.getRecipientSet(), site.id) || isExcludedByPeer()) {
             // An added site's checkpoint may precede the entry that adds it.
             return wasConfigured ? Participation.REMOVED : Participation.REJOINING;
         }
@@ -86,6 +93,10 @@ final class Heartbeats {
     }
 
     void runTimers() {
+        if (log.getStableSeqno() != stableSeqno || stableSeqno == log.getLastSeqno()) {
+            stableSeqno = log.getStableSeqno();
+            progressNanos = site.getNowNanos();
+        }
         wasConfigured |= log.hasBase() && SiteSet.contains(log.getRecipientSet(), site.id);
         Standing standing = new Standing(
                 election.getView(),
@@ -122,18 +133,25 @@ final class Heartbeats {
         }
     }
 
-    private boolean isExcludedBySequencer() {
-        if (election.getRole() != Role.FOLLOWER || !election.hasWorkingSequencer()) {
-            return false;
-        }
-        SiteReport report = peers.get(election.getSequencerId()).report;
-        return report.standing().view() == election.getView() && !report.serves(site.id);
+    /** A removed site gets no more entries, so it may learn of its removal only from a peer that is further on. */
+    private boolean isExcludedByPeer() {
+        LogPosition lastPosition = log.getLastPosition();
+        return peers.select(peer -> peer.isAlive()
+                                && peer.report.stablePosition().isAfter(lastPosition)
+                                && !peer.report.serves(site.id))
+                        != SiteSet.EMPTY
+                && peers.select(peer -> peer.isAlive()
+                                && peer.lastPosition.isAfter(lastPosition)
+                                && peer.report.serves(site.id)
+                                && peer.getStanding().seesProgress())
+                        == SiteSet.EMPTY;
     }
 
     private boolean seesProgress() {
         if (election.getRole() == Role.SEQUENCER) {
-            return log.isMajority(
-                    peers.select(Peer::canAck) | (disk.isStalled() ? SiteSet.EMPTY : SiteSet.of(site.id)));
+            return site.getNanosSince(progressNanos) < PROGRESS_TIMEOUTS * site.failureTimeoutNanos
+                    && log.isMajority(
+                            peers.select(Peer::canAck) | (disk.isStalled() ? SiteSet.EMPTY : SiteSet.of(site.id)));
         }
         return election.hasWorkingSequencer()
                 && peers.get(election.getSequencerId()).getStanding().seesProgress();

@@ -42,6 +42,7 @@ final class Peer {
     long avoidRepairUntilNanos;
 
     private final LocalSite site;
+    private long disconnectedNanos;
     private long incarnation;
     private long reportSentNanos;
     private Echo lastEcho = new Echo(0, 0, 0);
@@ -71,6 +72,20 @@ final class Peer {
     /** Returns whether its acks can be expected. */
     boolean canAck() {
         return isConnected && getStanding().isVoting() && !getStanding().isDiskStalled();
+    }
+
+    void recordFrame(boolean isDirect) {
+        // A dead process's last frames on other connections may arrive just after the disconnect.
+        if (site.getNanosSince(disconnectedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+            heardNanos = site.getNowNanos();
+            heardDirectlyNanos = isDirect ? heardNanos : heardDirectlyNanos;
+        }
+    }
+
+    void recordDisconnect() {
+        disconnectedNanos = site.getNowNanos();
+        heardNanos = 0;
+        heardDirectlyNanos = 0;
     }
 
     /** Records a heartbeat, and returns false if a later one has already arrived. */

@@ -21,6 +21,7 @@ final class Peers {
     private final @Nullable Peer[] peersById = new Peer[Configuration.MAX_SITE_ID + 1];
     private final List<Peer> peers = new ArrayList<>();
     private final WireWriter scratchWriter = new WireWriter(4096);
+    private long configuredSites;
 
     Peers(LocalSite site, Network network) {
         this.site = site;
@@ -77,6 +78,7 @@ final class Peers {
                 get(member.id());
             }
         }
+        configuredSites = configuration.getSiteSet();
         network.updateConfiguration(configuration);
     }
 
@@ -123,7 +125,7 @@ final class Peers {
         if (!hasFreshReport(peer)) {
             // The relay is a guess, which one-way links can defeat. Try the other neighbors in turn.
             Peer neighbor = peers.get(site.random.nextInt(peers.size()));
-            if (neighbor.isLinkUp && neighbor.id != peer.relaySiteId) {
+            if (canRelay(neighbor) && neighbor.id != peer.relaySiteId) {
                 sendThrough(neighbor.id, peer, Channel.CONTROL, frame);
             }
         }
@@ -156,6 +158,10 @@ final class Peers {
         return hasFreshReport(peer) && peer.report.hears(site.id);
     }
 
+    private boolean canRelay(Peer neighbor) {
+        return neighbor.isLinkUp && SiteSet.contains(configuredSites, neighbor.id);
+    }
+
     private boolean isLinkReliable(Peer peer) {
         return peer.isLinkUp && site.getNowNanos() >= peer.avoidLinkUntilNanos;
     }
@@ -168,7 +174,7 @@ final class Peers {
             boolean reachesDestination = hasFreshReport(destination)
                     ? destination.report.hears(neighbor.id)
                     : neighbor.report.hears(destination.id);
-            if (neighbor.id == destination.id || !neighbor.isLinkUp || !reachesDestination) {
+            if (neighbor.id == destination.id || !canRelay(neighbor) || !reachesDestination) {
                 continue;
             }
             if (destination.isLinkUp && !isLinkReliable(neighbor)) {

@@ -39,7 +39,7 @@ record SiteReport(
      * @param isVoting whether it votes and acks
      * @param isEligible whether it could be the sequencer
      * @param seeksSequencer its pre-vote: it knows no working sequencer, and waits for no candidate
-     * @param seesProgress whether its sequencer has a majority that can ack
+     * @param seesProgress whether its sequencer has a majority that acks
      */
     record Standing(
             long view,

@@ -2,18 +2,12 @@ package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.Submission;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** The origin's side of ordering: it sends this site's payloads, and resubmits them until they are stable. */
 final class Submissions {
-    private static final class SentPayload {
-        final Payload payload;
-        long sentNanos;
-
-        SentPayload(Payload payload, long sentNanos) {
-            this.payload = payload;
-            this.sentNanos = sentNanos;
-        }
-    }
+    /** The timeout grows by this much for each byte of the next payload, which allows for 10 MB/s. */
+    private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
     private final LocalSite site;
     private final Peers peers;
@@ -21,13 +15,17 @@ final class Submissions {
     private final PayloadPool pool;
     private final Election election;
     private final ArrayDeque<Payload> unsentPayloads = new ArrayDeque<>();
-    private final ArrayDeque<SentPayload> sentPayloads = new ArrayDeque<>();
+    private final ArrayDeque<Payload> sentPayloads = new ArrayDeque<>();
     private long unsentBytes;
     private long sentBytes;
     private long lastCounter;
     private boolean startsEpoch = true;
     /** The last view whose sequencer was sent the unordered payloads. */
     private long resubmittedView;
+
+    private long orderedCounter;
+    /** When a payload was last ordered or resubmitted, or none was waiting. */
+    private long progressNanos;
 
     Submissions(LocalSite site, Peers peers, ReplicatedLog log, PayloadPool pool, Election election) {
         this.site = site;
@@ -69,8 +67,8 @@ final class Submissions {
             return;
         }
         long stableCounter = stableState.getCounter(site.id);
-        while (!sentPayloads.isEmpty() && sentPayloads.getFirst().payload.counter() <= stableCounter) {
-            sentBytes -= Entry.estimateBytes(sentPayloads.removeFirst().payload);
+        while (!sentPayloads.isEmpty() && sentPayloads.getFirst().counter() <= stableCounter) {
+            sentBytes -= Entry.estimateBytes(sentPayloads.removeFirst());
         }
         while (!unsentPayloads.isEmpty()) {
             int byteCount = Entry.estimateBytes(unsentPayloads.getFirst());
@@ -80,38 +78,40 @@ final class Submissions {
             Payload payload = unsentPayloads.removeFirst();
             unsentBytes -= byteCount;
             sentBytes += byteCount;
-            sentPayloads.addLast(new SentPayload(payload, site.getNowNanos()));
+            sentPayloads.addLast(payload);
             send(
                     payload,
                     site.settings.relayPayloads() ? SiteSet.of(election.getSequencerId()) : log.getRecipientSet());
         }
     }
 
-    /** Resubmits the payloads that a new sequencer may lack, or that the sequencer has not ordered in time. */
+    /** Resubmits the unordered payloads to a new sequencer, and to one that has ordered none of them for a while. */
     void runTimers() {
         if (!election.hasWorkingSequencer() || log.getLastView() != election.getView()) {
             return;
         }
         boolean isNewView = resubmittedView != election.getView();
         resubmittedView = election.getView();
-        if (sentPayloads.isEmpty() || (!isNewView && site.isRecent(sentPayloads.getFirst().sentNanos))) {
+        long previousCounter = orderedCounter;
+        orderedCounter = log.getLastState().getCounter(site.id);
+        if (sentPayloads.isEmpty()
+                || sentPayloads.getLast().counter() <= orderedCounter
+                || orderedCounter != previousCounter) {
+            progressNanos = site.getNowNanos();
+        }
+        if (!isNewView && site.isRecent(progressNanos)) {
             return;
         }
-        long orderedCounter = log.getLastState().getCounter(site.id);
-        long budgetBytes = site.settings.maxInFlightBytes() / 4;
-        boolean isOverdue = isNewView;
-        for (SentPayload sent : sentPayloads) {
-            if (sent.payload.counter() <= orderedCounter) {
-                continue;
-            }
-            isOverdue |= !site.isRecent(sent.sentNanos);
-            if (!isOverdue || budgetBytes <= 0) {
-                return;
-            }
-            budgetBytes -= Entry.estimateBytes(sent.payload);
-            sent.sentNanos = site.getNowNanos();
-            site.resubmittedPayloadCount++;
-            send(sent.payload, SiteSet.of(election.getSequencerId()));
+        List<Payload> unorderedPayloads = sentPayloads.stream()
+                .filter(payload -> payload.counter() > orderedCounter)
+                .toList();
+        if (isNewView
+                || site.getNanosSince(progressNanos)
+                        >= site.failureTimeoutNanos
+                                + unorderedPayloads.getFirst().data().length * TRANSFER_NANOS_PER_BYTE) {
+            progressNanos = site.getNowNanos();
+            site.resubmittedPayloadCount += unorderedPayloads.size();
+            unorderedPayloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
         }
     }
 

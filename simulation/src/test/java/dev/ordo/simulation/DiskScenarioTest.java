@@ -67,6 +67,17 @@ class DiskScenarioTest {
     }
 
     @Test
+    void electsAnotherSiteWhenCandidateDiskStalls() {
+        for (int stalledId = 2; stalledId <= 5; stalledId++) {
+            Scenario scenario = Scenario.start(5);
+            scenario.cluster.getSite(stalledId).diskStalledUntilNanos = scenario.loop.getNowNanos() + 60 * SECOND;
+            assertThat(scenario.measureWorstLatencyMillis(
+                            () -> scenario.cluster.crash(1, 0), 5 * SECOND, scenario.getSiteIdsExcept(1, stalledId)))
+                    .isLessThan(1500);
+        }
+    }
+
+    @Test
     void boundsUnsyncedEntriesOnStalledDisk() {
         BroadcastSettings defaults = BroadcastSettings.DEFAULT;
         BroadcastSettings settings = new BroadcastSettings(

@@ -28,6 +28,7 @@ final class FaultInjector {
         PARTITION,
         LINK_CUTS,
         CHANNEL_CUT,
+        CONNECTION_RESETS,
         RECONFIGURATION
     }
 
@@ -129,12 +130,21 @@ final class FaultInjector {
                 cutLinks((_, _) -> loop.drawChance(probability));
             }
             case CHANNEL_CUT -> cutChannel(victim, durationNanos);
+            case CONNECTION_RESETS ->
+                cluster.getSites().stream().filter(_ -> loop.drawChance(0.7)).forEach(peer -> {
+                    cluster.closeConnection(victim.id, peer.id);
+                    cluster.closeConnection(peer.id, victim.id);
+                });
             case RECONFIGURATION -> reconfigure(victim);
         }
     }
 
     private void crashTemporarily(SimulatedSite site, long durationNanos) {
-        cluster.crash(site.id, loop.drawChance(0.5) ? 0 : loop.random.nextDouble());
+        if (loop.drawChance(0.3)) {
+            cluster.kill(site.id);
+        } else {
+            cluster.crash(site.id, loop.drawChance(0.5) ? 0 : loop.random.nextDouble());
+        }
         scheduleUnlessStopped(durationNanos, () -> cluster.start(site.id));
     }
 
@@ -158,7 +168,7 @@ final class FaultInjector {
         process.execute(process.broadcast::prepareShutdown);
         loop.schedule(loop.drawDuration(10 * MILLISECOND, 500 * MILLISECOND), () -> {
             if (process.isAlive()) {
-                cluster.crash(site.id, 1);
+                cluster.kill(site.id);
                 loop.schedule(isStopped ? 0 : durationNanos, () -> cluster.start(site.id));
             }
         });

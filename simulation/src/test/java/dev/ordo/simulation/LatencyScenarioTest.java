@@ -51,6 +51,17 @@ class LatencyScenarioTest {
     }
 
     @Test
+    void failsOverWithoutTimeoutWhenProcessIsKilled() {
+        for (long seed = 1; seed <= 10; seed++) {
+            Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
+            assertThat(scenario.measureWorstLatencyMillis(
+                            () -> scenario.cluster.kill(1), 3 * SECOND, scenario.getSiteIdsExcept(1)))
+                    .isLessThan(400);
+            assertThat(scenario.getViewChangeReasons()).hasSize(2);
+        }
+    }
+
+    @Test
     void stallsUnderOneSecondWhenEveryRoundTripIs160Millis() {
         for (long seed = 1; seed <= 10; seed++) {
             Scenario scenario = new Scenario(seed, ClusterOptions.createDefault(5), 10 * MILLISECOND, 100);

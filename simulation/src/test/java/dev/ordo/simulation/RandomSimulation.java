@@ -104,7 +104,7 @@ final class RandomSimulation {
                                                 - getMembers().size());
     }
 
-    /** Stops as many sites as a majority allows, the sequencer first. Each survivor must then commit in time. */
+    /** Fails as many sites as a majority allows, the sequencer first. Each survivor must then commit in time. */
     private void checkBareMajorityCommits() {
         loop.runFor(2 * SECOND); // Lets the frames arrive that the faults have held back.
         await("the cluster stays settled", this::isSettled, RECOVERY_TIMEOUT_NANOS);
@@ -116,7 +116,7 @@ final class RandomSimulation {
                     .findFirst()
                     .orElseGet(() -> survivors.get(loop.random.nextInt(survivors.size())));
             survivors.remove(victim);
-            cluster.crash(victim.id, 0);
+            failForGood(victim);
         }
         Set<Integer> committedSiteIds = new HashSet<>();
         for (SimulatedSite site : survivors) {
@@ -124,6 +124,28 @@ final class RandomSimulation {
             process.execute(() -> cluster.application.startProbe(process, () -> committedSiteIds.add(site.id)));
         }
         await("a bare majority commits", () -> committedSiteIds.size() == survivors.size(), COMMIT_TIMEOUT_NANOS);
+    }
+
+    private void failForGood(SimulatedSite victim) {
+        long endNanos = loop.getNowNanos() + 3600 * SECOND;
+        int kind = loop.random.nextInt(5);
+        loop.trace("failForGood", victim.id, kind);
+        switch (kind) {
+            case 0 -> cluster.crash(victim.id, 0);
+            case 1 -> cluster.kill(victim.id);
+            case 2 -> victim.pausedUntilNanos = endNanos;
+            case 3 -> victim.diskStalledUntilNanos = endNanos;
+            default -> {
+                for (SimulatedSite other : cluster.getSites()) {
+                    if (loop.drawChance(0.5)) {
+                        cluster.network.cutOneWay(victim.id, other.id);
+                    }
+                    if (loop.drawChance(0.5)) {
+                        cluster.network.cutOneWay(other.id, victim.id);
+                    }
+                }
+            }
+        }
     }
 
     private void await(String goal, BooleanSupplier condition, long timeoutNanos) {

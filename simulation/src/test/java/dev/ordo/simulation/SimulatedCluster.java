@@ -1,6 +1,7 @@
 package dev.ordo.simulation;
 
 import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.Channel;
 import dev.ordo.broadcast.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +101,25 @@ final class SimulatedCluster {
         sites.keySet().forEach(this::start);
     }
 
-    /** Kills the site. The given fraction of its unsynced writes survives: all for a kill, none for a power loss. */
+    /** Kills the site's process. Its writes survive, and its peers see its connections close. */
+    void kill(int siteId) {
+        crash(siteId, 1);
+        getSites().forEach(peer -> closeConnection(siteId, peer.id));
+    }
+
+    void closeConnection(int sourceId, int destinationId) {
+        SiteProcess destination = findProcess(destinationId);
+        if (destination != null && destinationId != sourceId) {
+            network.transmit(
+                    sourceId,
+                    destinationId,
+                    Channel.CONTROL,
+                    new byte[0],
+                    () -> destination.execute(() -> destination.broadcast.handleDisconnect(sourceId)));
+        }
+    }
+
+    /** Cuts the site's power. The given fraction of its unsynced writes survives. */
     void crash(int siteId, double survivingFraction) {
         SiteProcess process = findProcess(siteId);
         if (process != null) {

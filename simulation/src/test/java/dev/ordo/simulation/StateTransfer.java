@@ -2,6 +2,7 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
+import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.recovery.DonorSelector;
 
@@ -41,7 +42,7 @@ final class StateTransfer {
         int donorId = selector.selectDonor(process.getStatus(), process.getClockNanos())
                 .orElse(0);
         SiteProcess donor = cluster.findProcess(donorId);
-        if (donor == null || !isUsableDonor(donor)) {
+        if (donor == null || !isUsableDonor(donor) || isCatchingUp(donor.getStatus())) {
             retry(donorId);
             return;
         }
@@ -67,6 +68,10 @@ final class StateTransfer {
     private void retry(int failedDonorId) {
         selector.recordFailure(failedDonorId, process.getClockNanos());
         request();
+    }
+
+    private static boolean isCatchingUp(BroadcastStatus status) {
+        return status.participation() != Participation.ACTIVE && status.appliedSeqno() < status.clusterStableSeqno();
     }
 
     private boolean isUsableDonor(SiteProcess donor) {

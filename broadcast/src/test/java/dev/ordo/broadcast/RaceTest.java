@@ -1,0 +1,203 @@
+package dev.ordo.broadcast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.Message.Ack;
+import dev.ordo.broadcast.Message.InlineBody;
+import dev.ordo.broadcast.Message.LogRequest;
+import dev.ordo.broadcast.Message.LogResponse;
+import dev.ordo.broadcast.Message.Order;
+import dev.ordo.broadcast.Message.VoteGrant;
+import dev.ordo.broadcast.Message.VoteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Interleavings at site 1 of five that random simulation reaches rarely or never. The test plays the other sites. */
+class RaceTest implements Network, LogStore, DeliveryListener {
+    private static final long MILLISECOND = 1_000_000;
+    private static final Configuration CONFIGURATION = new Configuration(
+            1,
+            IntStream.rangeClosed(1, 5)
+                    .mapToObj(id -> new Configuration.Site(id, true, ""))
+                    .toList());
+
+    private final List<Message> messagesToSite2 = new ArrayList<>();
+    private final List<Entry> log = new ArrayList<>();
+    private final LogPosition[] peerPositions = new LogPosition[6];
+    private Broadcast broadcast;
+    private long nowNanos;
+    private long lastWriteId;
+    private long uniformSeqno;
+
+    /** Leaves the site voting, with the entry that starts view 1 durable at seqno 1. */
+    @BeforeEach
+    void startSite() {
+        broadcast = new Broadcast(
+                1,
+                BroadcastSettings.DEFAULT,
+                Vote.FOUNDING,
+                RecoveredLog.create(OrderState.createFounding(CONFIGURATION, 0)),
+                this,
+                this,
+                this,
+                () -> nowNanos,
+                new SplittableRandom(1));
+        exchangeHeartbeats(500);
+        receive(2, createOrder(1, 1, createView(0, 2)));
+        sync(lastWriteId);
+        assertThat(takeMessages(Ack.class)).containsExactly(new Ack(new LogPosition(1, 1)));
+    }
+
+    @Test
+    void acksNoOlderViewWhenEarlierSyncCompletesAfterVote() {
+        receive(2, createOrder(1, 2, new Rejoin(4, 1)));
+        long appendWriteId = lastWriteId;
+        receive(3, new VoteRequest(2, 7, new LogPosition(1, 2)));
+        sync(appendWriteId);
+        sync(lastWriteId);
+        assertThat(takeMessages(Ack.class)).isEmpty();
+    }
+
+    @Test
+    void sendsVoteOnlyAfterSync() {
+        receive(2, new VoteRequest(2, 7, new LogPosition(1, 1)));
+        assertThat(takeMessages(VoteGrant.class)).isEmpty();
+        sync(lastWriteId);
+        assertThat(takeMessages(VoteGrant.class)).containsExactly(new VoteGrant(2, 7));
+    }
+
+    @Test
+    void doesNotMistakeSyncOfReplacedEntryForSyncOfItsReplacement() {
+        receive(2, createOrder(1, 2, new Rejoin(4, 1)));
+        long replacedWriteId = lastWriteId;
+        receive(3, createOrder(2, 2, createView(1, 3)));
+        sync(replacedWriteId);
+        assertThat(takeMessages(Ack.class)).isEmpty();
+        sync(lastWriteId);
+        assertThat(takeMessages(Ack.class)).containsExactly(new Ack(new LogPosition(2, 2)));
+    }
+
+    @Test
+    void keepsAckedEntriesWhenResponseFromOlderLogArrivesLate() {
+        peerPositions[2] = new LogPosition(1, 3);
+        exchangeHeartbeats(200);
+        assertThat(takeMessages(LogRequest.class)).containsExactly(new LogRequest(2, 3));
+
+        receive(3, createOrder(2, 2, createView(1, 3)));
+        sync(lastWriteId);
+        List<Entry> oldEntries = List.of(new Entry(2, 1, 0, new Rejoin(4, 1)), new Entry(3, 1, 0, new Rejoin(5, 1)));
+        receive(2, new LogResponse(1, 1, 2, oldEntries));
+        assertThat(log).extracting(Entry::view).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void countsOnlyAcksOfOneView() {
+        receive(3, createOrder(2, 2, createView(1, 3)));
+        sync(lastWriteId);
+        receive(3, new Ack(new LogPosition(2, 2)));
+        receive(2, new Ack(new LogPosition(1, 9)));
+        assertThat(uniformSeqno).isZero();
+        receive(4, new Ack(new LogPosition(2, 2)));
+        assertThat(uniformSeqno).isEqualTo(2);
+    }
+
+    private static View createView(long previousView, int sequencerId) {
+        return new View(previousView, sequencerId, List.of(), View.Reason.STARTUP);
+    }
+
+    private static Order createOrder(long view, long seqno, Entry.Body body) {
+        return new Order(view, seqno, 0, List.of(new InlineBody(body)));
+    }
+
+    /** Sends the heartbeats of sites that are connected, but do not vote yet. */
+    private void exchangeHeartbeats(int durationMillis) {
+        var standing =
+                new SiteReport.Standing(0, Role.FOLLOWER, Participation.REJOINING, false, false, false, false, false);
+        long sites = CONFIGURATION.getSiteSet();
+        for (long endNanos = nowNanos + durationMillis * MILLISECOND; nowNanos < endNanos; ) {
+            for (int siteId = 2; siteId <= 5; siteId++) {
+                LogPosition none = LogPosition.NONE;
+                LogPosition position = peerPositions[siteId] == null ? none : peerPositions[siteId];
+                var report = new SiteReport(standing, sites, sites, 1, position, none, none, 0, 0, new long[0]);
+                receive(siteId, new Message.Heartbeat(1, nowNanos, report, new Message.Echo(0, 0, 0), none, 0));
+            }
+        }
+    }
+
+    private void receive(int sourceSiteId, Message message) {
+        broadcast.handleFrame(sourceSiteId, MessageCodec.encode(message, new WireWriter(64)));
+        flush();
+    }
+
+    private void sync(long writeId) {
+        broadcast.handleWritesSynced(writeId);
+        flush();
+    }
+
+    private void flush() {
+        nowNanos += 2 * MILLISECOND;
+        broadcast.flush();
+    }
+
+    private <T extends Message> List<T> takeMessages(Class<T> type) {
+        List<T> messages = messagesToSite2.stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+        messagesToSite2.clear();
+        return messages;
+    }
+
+    @Override
+    public void send(int destinationSiteId, Channel channel, byte[] frame) {
+        if (destinationSiteId == 2) {
+            messagesToSite2.add(MessageCodec.decode(frame));
+        }
+    }
+
+    @Override
+    public void updateConfiguration(Configuration configuration) {}
+
+    @Override
+    public void writeVote(long writeId, Vote vote) {
+        lastWriteId = writeId;
+    }
+
+    @Override
+    public void appendEntries(long writeId, List<Entry> entries) {
+        lastWriteId = writeId;
+        log.removeIf(entry -> entry.seqno() >= entries.getFirst().seqno());
+        log.addAll(entries);
+    }
+
+    @Override
+    public void resetLog(long writeId, OrderState base) {
+        lastWriteId = writeId;
+    }
+
+    @Override
+    public void readEntries(long readId, long firstSeqno, long lastSeqno, int maxBytes) {
+        throw new AssertionError("the log fits in memory: firstSeqno=" + firstSeqno);
+    }
+
+    @Override
+    public void deliverOptimistic(Entry entry) {}
+
+    @Override
+    public void discardOptimistic(long firstSeqno) {}
+
+    @Override
+    public void deliverUniform(long lastSeqno) {
+        uniformSeqno = lastSeqno;
+    }
+
+    @Override
+    public void requireStateTransfer(String reason) {
+        throw new AssertionError("unexpected state transfer: " + reason);
+    }
+}
