@@ -8,6 +8,7 @@ import dev.ordo.checker.Attempt.Style;
 import dev.ordo.checker.Step.Kind;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +21,8 @@ import java.util.stream.IntStream;
 /** Many connections to one site that each send one recorded append at the same moment. */
 public final class Burst implements AutoCloseable {
     private static final int THREAD_COUNT = 64;
-    private static final int MAX_WARM_UP_ATTEMPT_COUNT = 100;
+    private static final int MAX_ATTEMPT_COUNT = 300;
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(300);
     private static final int KEY_COUNT = 20_000;
     /** One append in this many carries a request id, which is resolved if its outcome is unknown. */
     private static final int REQUEST_ID_INTERVAL = 10;
@@ -59,21 +61,18 @@ public final class Burst implements AutoCloseable {
         }
     }
 
-    /** Resolves the request ids of unknown outcomes at another site. Returns how many of them got no answer. */
-    public int resolveRequests(Endpoint endpoint, int site) throws SQLException, InterruptedException {
-        String client = "resolver-" + recording.createId();
-        Callable<Integer> task = () -> {
-            int failureCount = 0;
-            try (var session = new RecordingSession(recording, endpoint, site, client)) {
-                for (String requestId; (requestId = unresolvedRequestIds.poll()) != null; ) {
-                    failureCount += session.resolveRequest(requestId) ? 0 : 1;
+    /** Resolves the request ids of unknown outcomes, at whichever of the sites answer. */
+    public void resolveRequests(List<Endpoint> endpoints) throws SQLException, InterruptedException {
+        Parallel.callAll(THREAD_COUNT, Collections.<Callable<Boolean>>nCopies(THREAD_COUNT, () -> {
+            for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+                int site = ThreadLocalRandom.current().nextInt(endpoints.size()) + 1;
+                if (resolveRequestsAt(endpoints.get(site - 1), site)) {
+                    return true;
                 }
+                Thread.sleep(RETRY_PAUSE);
             }
-            return failureCount;
-        };
-        return Parallel.callAll(THREAD_COUNT, Collections.nCopies(THREAD_COUNT, task)).stream()
-                .mapToInt(Integer::intValue)
-                .sum();
+            throw new SQLException("no site resolves the burst's request ids");
+        }));
     }
 
     @Override
@@ -82,16 +81,29 @@ public final class Burst implements AutoCloseable {
         recording.close();
     }
 
+    /** Returns false at the first request id that gets no answer. */
+    private boolean resolveRequestsAt(Endpoint endpoint, int site) {
+        try (var session = new RecordingSession(recording, endpoint, site, "resolver-" + site)) {
+            for (String requestId; (requestId = unresolvedRequestIds.poll()) != null; ) {
+                if (!session.resolveRequest(requestId)) {
+                    unresolvedRequestIds.add(requestId);
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
     private Attempt warmUp(RecordingSession session) throws SQLException, InterruptedException {
         for (int attemptCount = 1; ; attemptCount++) {
             Attempt attempt = append(session, recording.createAttempt(Style.AUTOCOMMIT));
             if (attempt.outcome == Outcome.COMMITTED) {
                 return attempt;
             }
-            if (attemptCount == MAX_WARM_UP_ATTEMPT_COUNT || !SqlStates.isNormal(attempt.sqlState)) {
+            if (attemptCount == MAX_ATTEMPT_COUNT || !SqlStates.isNormal(attempt.sqlState)) {
                 throw new SQLException("the burst's warm-up failed: " + attempt);
             }
-            Thread.sleep(100);
+            Thread.sleep(RETRY_PAUSE);
         }
     }
 

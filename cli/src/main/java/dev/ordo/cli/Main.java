@@ -3,6 +3,7 @@ package dev.ordo.cli;
 import dev.ordo.cli.bench.BenchCommand;
 import dev.ordo.cli.bench.DemoCommand;
 import dev.ordo.cli.cluster.ClusterCommand;
+import dev.ordo.cli.faults.FaultTestCommand;
 import dev.ordo.cli.faults.HistoryCommand;
 import dev.ordo.cli.recovery.BackupCommand;
 import dev.ordo.cli.recovery.ImportCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             BenchCommand.class,
             HistoryCommand.class,
+            FaultTestCommand.class,
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

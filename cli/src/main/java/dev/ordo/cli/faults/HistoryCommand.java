@@ -87,7 +87,7 @@ public final class HistoryCommand {
             name = "burst",
             description =
                     "Opens many connections to one site, prints `ready`, and sends an append on each when standard input ends.")
-    int sendBurst(
+    void sendBurst(
             @Mixin TargetOptions target,
             @Option(
                             names = "--site",
@@ -96,17 +96,11 @@ public final class HistoryCommand {
                             description = "The site that receives the appends.")
                     int site,
             @Option(names = "--connections", paramLabel = "N", required = true, description = "The number of appends.")
-                    int connectionCount,
-            @Option(
-                            names = "--resolve-at",
-                            paramLabel = "N",
-                            required = true,
-                            description = "The site that resolves unknown outcomes.")
-                    int resolvingSite)
+                    int connectionCount)
             throws IOException, SQLException, InterruptedException {
         List<Endpoint> endpoints = target.getEndpoints(false);
-        if (Math.min(site, resolvingSite) < 1 || Math.max(site, resolvingSite) > endpoints.size()) {
-            throw new IllegalArgumentException("--site and --resolve-at must be between 1 and " + endpoints.size());
+        if (site < 1 || site > endpoints.size()) {
+            throw new IllegalArgumentException("--site must be between 1 and " + endpoints.size());
         }
         var directory = new HistoryDirectory(target.getResultDirectory());
         try (var burst = new Burst(endpoints.get(site - 1), site, connectionCount, directory)) {
@@ -114,7 +108,7 @@ public final class HistoryCommand {
             System.out.println(BURST_READY);
             System.in.readAllBytes();
             burst.send();
-            return burst.resolveRequests(endpoints.get(resolvingSite - 1), resolvingSite) == 0 ? 0 : 1;
+            burst.resolveRequests(endpoints);
         }
     }
 }

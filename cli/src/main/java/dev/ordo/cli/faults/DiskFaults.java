@@ -1,0 +1,171 @@
+package dev.ordo.cli.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.ordo.cli.cluster.SiteStatus;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Lost, old, damaged, full and stalled disks. Half of these faults hit the sequencer. */
+final class DiskFaults {
+    private static final int DAMAGED_BYTES = 512;
+
+    private DiskFaults() {}
+
+    static void wipeDisks(FaultInjector faults) throws IOException, InterruptedException {
+        Set<Integer> sites = faults.chooseMinorityWithSequencer();
+        faults.kill(sites);
+        for (int site : sites) {
+            new SiteDisk(faults.cluster, site).wipe();
+        }
+    }
+
+    static void restoreOldDisk(FaultInjector faults) throws IOException, InterruptedException {
+        int site = chooseVictim(faults);
+        var disk = new SiteDisk(faults.cluster, site);
+        faults.kill(Set.of(site));
+        disk.saveSnapshot();
+        faults.repair();
+        Thread.sleep(faults.chooseDuration(2000, 4000));
+        faults.kill(Set.of(site));
+        disk.restoreSnapshot();
+    }
+
+    /**
+     * Only a bare majority holds the latest commits, and one of its sites forgets them. That site and the minority must
+     * not serve, although they are a majority by count.
+     */
+    static void forgetCommitsOfBareMajority(FaultInjector faults) throws IOException, InterruptedException {
+        Set<Integer> minority = faults.chooseSites(faults.getMinoritySize(), Set.of());
+        int site = faults.chooseSite(minority);
+        var disk = new SiteDisk(faults.cluster, site);
+        faults.kill(Set.of(site));
+        disk.saveSnapshot();
+        faults.repair();
+        Thread.sleep(Duration.ofSeconds(1));
+        faults.kill(minority);
+        Thread.sleep(Duration.ofSeconds(3));
+        faults.kill(faults.getAllSites());
+        disk.restoreSnapshot();
+        faults.start(minority);
+        faults.start(Set.of(site));
+        faults.waitUntil(
+                "site %d runs".formatted(site),
+                () -> faults.cluster.fetchReport(site).path("sites").size() > 0);
+        Thread.sleep(Duration.ofSeconds(6));
+    }
+
+    static void corruptLog(FaultInjector faults) throws IOException, InterruptedException {
+        for (Path file : killAndListFiles(faults, "log", "segment-*")) {
+            overwriteBytes(faults, file);
+        }
+    }
+
+    /** Each segment loses its end, as on a disk that ignores fsync. */
+    static void tearLog(FaultInjector faults) throws IOException, InterruptedException {
+        for (Path file : killAndListFiles(faults, "log", "segment-*")) {
+            long length = findUsedLength(file);
+            try (var handle = new RandomAccessFile(file.toFile(), "rw")) {
+                handle.setLength(Math.max(0, length - faults.random.nextInt(1, 100_000)));
+            }
+        }
+    }
+
+    static void corruptStore(FaultInjector faults) throws IOException, InterruptedException {
+        for (Path file : killAndListFiles(faults, "store", "*.sst")) {
+            overwriteBytes(faults, file);
+        }
+        faults.repair();
+        Thread.sleep(Duration.ofSeconds(1));
+    }
+
+    static void fillDisk(FaultInjector faults) throws IOException, InterruptedException, SQLException {
+        int site = chooseVictim(faults);
+        var disk = new SiteDisk(faults.cluster, site);
+        faults.expectOutage(Set.of(site));
+        faults.log("fill the disk of " + site);
+        disk.fill();
+        try (var ballast = new Ballast(faults.cluster, faults.chooseSite(Set.of(site)))) {
+            // The log allocates its segments ahead, so the site notices only after more writes.
+            faults.waitUntil("the status names site " + site, () -> {
+                ballast.writeRows();
+                return isReportedAsFailed(faults, site);
+            });
+        }
+        Thread.sleep(faults.chooseDuration(3000, 5000));
+        disk.freeSpace();
+    }
+
+    static void stallDisk(FaultInjector faults) throws IOException, InterruptedException {
+        int site = chooseVictim(faults);
+        var disk = new SiteDisk(faults.cluster, site);
+        faults.expectOutage(Set.of(site));
+        faults.log("freeze the disk of " + site);
+        disk.setFrozen(true);
+        try {
+            faults.waitUntil("the status names site " + site, () -> isReportedAsFailed(faults, site));
+            Thread.sleep(faults.chooseDuration(3000, 5000));
+        } finally {
+            disk.setFrozen(false);
+        }
+    }
+
+    private static boolean isReportedAsFailed(FaultInjector faults, int site) {
+        int observer = site == 1 ? 2 : 1;
+        for (JsonNode member : faults.cluster.fetchReport(observer).path("sites")) {
+            String state = member.path("state").asText();
+            if (member.path("id").asInt() == site && !state.equals(SiteStatus.ACTIVE)) {
+                faults.log("site %d reports site %d as %s".formatted(observer, site, state));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int chooseVictim(FaultInjector faults) throws IOException, InterruptedException {
+        return faults.random.nextBoolean() ? faults.findSequencer() : faults.chooseFollower();
+    }
+
+    private static List<Path> killAndListFiles(FaultInjector faults, String directory, String glob)
+            throws IOException, InterruptedException {
+        int site = chooseVictim(faults);
+        faults.kill(Set.of(site));
+        var files = new ArrayList<Path>();
+        try (var stream =
+                Files.newDirectoryStream(new SiteDisk(faults.cluster, site).dataDirectory.resolve(directory), glob)) {
+            stream.forEach(files::add);
+        }
+        if (files.isEmpty()) {
+            throw new IOException("site %d has no file %s/%s to damage".formatted(site, directory, glob));
+        }
+        return files;
+    }
+
+    private static void overwriteBytes(FaultInjector faults, Path file) throws IOException {
+        long length = findUsedLength(file);
+        if (length > DAMAGED_BYTES) {
+            byte[] bytes = new byte[DAMAGED_BYTES];
+            faults.random.nextBytes(bytes);
+            try (var handle = new RandomAccessFile(file.toFile(), "rw")) {
+                handle.seek(faults.random.nextLong(length - DAMAGED_BYTES));
+                handle.write(bytes);
+            }
+        }
+    }
+
+    /** Returns the length without trailing zeros. */
+    private static long findUsedLength(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int length = bytes.length;
+        while (length > 0 && bytes[length - 1] == 0) {
+            length--;
+        }
+        return length;
+    }
+}

@@ -1,0 +1,202 @@
+package dev.ordo.cli.faults;
+
+import com.google.common.collect.Sets;
+import dev.ordo.checker.FaultWindow;
+import dev.ordo.checker.FaultWindow.Effect;
+import dev.ordo.checker.HistoryClock;
+import dev.ordo.checker.HistoryDirectory;
+import dev.ordo.cli.cluster.LocalCluster;
+import dev.ordo.cli.cluster.Polling;
+import dev.ordo.cli.cluster.SiteStatus;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
+
+/** Disturbs a local cluster, and records in the history which sites each fault excuses from serving. */
+final class FaultInjector {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    final LocalCluster cluster;
+    final HistoryDirectory history;
+    final Random random;
+
+    private final PrintStream output;
+    private final Map<Integer, Long> outageStartMicrosBySite = new ConcurrentSkipListMap<>();
+    private final Set<Integer> pausedSites = new HashSet<>();
+    private String faultName = "";
+
+    FaultInjector(LocalCluster cluster, HistoryDirectory history, long seed, PrintStream output) {
+        this.cluster = cluster;
+        this.history = history;
+        this.random = new Random(seed);
+        this.output = output;
+    }
+
+    void beginFault(String name) throws IOException {
+        faultName = name;
+        long nowMicros = HistoryClock.getMicros();
+        history.appendFault(new FaultWindow(name, Effect.UNAVAILABLE, Set.of(), nowMicros, nowMicros));
+        log("== " + name);
+    }
+
+    void log(String message) {
+        output.println(HistoryClock.format(HistoryClock.getMicros()) + " " + message);
+    }
+
+    Set<Integer> getAllSites() {
+        return new TreeSet<>(cluster.getSiteIds());
+    }
+
+    /** Returns the most sites that may fail while the others keep serving. */
+    int getMinoritySize() {
+        return (cluster.getSiteIds().size() - 1) / 2;
+    }
+
+    int findSequencer() throws IOException, InterruptedException {
+        waitUntil("a site is the sequencer", () -> cluster.findSequencer().isPresent());
+        return cluster.findSequencer().orElseThrow(() -> new IOException("the sequencer stepped down without a fault"));
+    }
+
+    /** Returns {@code count} random sites that are not in {@code excludedSites}. */
+    Set<Integer> chooseSites(int count, Set<Integer> excludedSites) {
+        var sites = new ArrayList<>(cluster.getSiteIds());
+        Collections.shuffle(sites, random);
+        sites.removeAll(excludedSites);
+        return new TreeSet<>(sites.subList(0, count));
+    }
+
+    int chooseSite(Set<Integer> excludedSites) {
+        return chooseSites(1, excludedSites).iterator().next();
+    }
+
+    int chooseFollower() throws IOException, InterruptedException {
+        return chooseSite(Set.of(findSequencer()));
+    }
+
+    /** Returns the largest minority that includes the sequencer. */
+    Set<Integer> chooseMinorityWithSequencer() throws IOException, InterruptedException {
+        Set<Integer> sequencer = Set.of(findSequencer());
+        return new TreeSet<>(Sets.union(sequencer, chooseSites(getMinoritySize() - 1, sequencer)));
+    }
+
+    Duration chooseDuration(int minMillis, int maxMillis) {
+        return Duration.ofMillis(random.nextInt(minMillis, maxMillis));
+    }
+
+    /** Excuses {@code sites} from serving until the next {@link #repair}. Thread-safe. */
+    void expectOutage(Set<Integer> sites) {
+        sites.forEach(site -> outageStartMicrosBySite.putIfAbsent(site, HistoryClock.getMicros()));
+    }
+
+    void kill(Set<Integer> sites) throws IOException, InterruptedException {
+        expectOutage(sites);
+        log("kill " + sites);
+        for (int site : sites) {
+            cluster.killSite(site);
+        }
+        pausedSites.removeAll(sites);
+    }
+
+    void stop(int site) throws IOException, InterruptedException {
+        expectOutage(Set.of(site));
+        log("shut down " + site);
+        cluster.stopSite(site);
+    }
+
+    void start(Set<Integer> sites) throws IOException {
+        log("start " + sites);
+        for (int site : sites) {
+            cluster.startSite(site);
+        }
+    }
+
+    void pause(Set<Integer> sites) throws IOException, InterruptedException {
+        expectOutage(sites);
+        log("pause " + sites);
+        for (int site : sites) {
+            cluster.pauseSite(site);
+        }
+        pausedSites.addAll(sites);
+    }
+
+    /** Blocks the links between {@code sites} and the others. */
+    void isolate(Set<Integer> sites) throws IOException, InterruptedException {
+        expectOutage(sites);
+        log("isolate " + sites);
+        cluster.getNetwork().blockLinks((source, target) -> sites.contains(source) != sites.contains(target));
+    }
+
+    /** Blocks links for {@code duration}, in which {@code sites} must behave as cut off. */
+    void cutOff(Set<Integer> sites, BiPredicate<Integer, Integer> isBlocked, Duration duration)
+            throws IOException, InterruptedException {
+        expectOutage(sites);
+        log("cut off " + sites);
+        cluster.getNetwork().blockLinks(isBlocked);
+        // Messages that were on their way can still complete a lease or a commit.
+        Thread.sleep(Duration.ofMillis(200));
+        long startMicros = HistoryClock.getMicros();
+        Thread.sleep(duration);
+        history.appendFault(new FaultWindow(faultName, Effect.CUT_OFF, sites, startMicros, HistoryClock.getMicros()));
+    }
+
+    /** Ends all faults, and returns when each site is active. Throws if a site has exited without a fault. */
+    void repair() throws IOException, InterruptedException {
+        log("repair");
+        cluster.getNetwork().heal();
+        cluster.getNetwork().setConditions(getAllSites(), 0, 0, 0);
+        for (int site : pausedSites) {
+            cluster.resumeSite(site);
+        }
+        pausedSites.clear();
+        for (int site : outageStartMicrosBySite.keySet()) {
+            cluster.startSite(site);
+        }
+        recordOutages();
+        waitUntilActive(getAllSites());
+    }
+
+    private void recordOutages() throws IOException {
+        for (var outage : outageStartMicrosBySite.entrySet()) {
+            history.appendFault(new FaultWindow(
+                    faultName,
+                    Effect.UNAVAILABLE,
+                    Set.of(outage.getKey()),
+                    outage.getValue(),
+                    HistoryClock.getMicros()));
+        }
+        outageStartMicrosBySite.clear();
+    }
+
+    void waitUntilActive(Set<Integer> sites) throws IOException, InterruptedException {
+        for (int site : sites) {
+            waitUntil("site %d is active".formatted(site), () -> {
+                SiteStatus status = cluster.getStatus(site);
+                if (status.pid() == null) {
+                    throw new IOException("site %d has exited; see its log".formatted(site));
+                }
+                return status.state().equals(SiteStatus.ACTIVE);
+            });
+        }
+    }
+
+    void waitUntil(String description, Polling.Condition condition) throws IOException, InterruptedException {
+        if (!Polling.waitUntil(TIMEOUT, condition)) {
+            throw new IOException("timeout after %d s waiting until %s; states: %s"
+                    .formatted(
+                            TIMEOUT.toSeconds(),
+                            description,
+                            cluster.getStatuses().stream()
+                                    .map(SiteStatus::state)
+                                    .toList()));
+        }
+    }
+}
