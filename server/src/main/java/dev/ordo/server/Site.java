@@ -21,6 +21,7 @@ import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.session.Engine;
 import dev.ordo.session.EngineConfig;
+import dev.ordo.session.EngineStatistics;
 import dev.ordo.session.HotRow;
 import dev.ordo.session.client.ClientSessionFactory;
 import dev.ordo.storage.RocksStore;
@@ -238,8 +239,8 @@ final class Site implements SiteMonitor.Source {
     }
 
     @Override
-    public boolean isCurrent() {
-        return engine.isCurrent();
+    public EngineStatistics getEngineStatistics() {
+        return engine.getStatistics();
     }
 
     boolean isLive() {

@@ -16,6 +16,7 @@ import dev.ordo.server.status.SiteStatus.Member;
 import dev.ordo.server.status.SiteStatus.ViewChange;
 import dev.ordo.server.status.StatusJson;
 import dev.ordo.server.status.ViewDescriptions;
+import dev.ordo.session.EngineStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +45,8 @@ final class SiteMonitor implements AutoCloseable {
         /** Does not block. */
         BroadcastStatus getBroadcastStatus();
 
-        /** Returns whether the site holds a lease. Does not block. */
-        boolean isCurrent();
+        /** Does not block. */
+        EngineStatistics getEngineStatistics();
 
         /** Returns the disk error or the progress of a state transfer, if any. Does not block. */
         @Nullable
@@ -102,6 +103,8 @@ final class SiteMonitor implements AutoCloseable {
                 status.sequencerSiteId(),
                 status.view(),
                 status.appliedSeqno(),
+                status.durableSeqno(),
+                source.getEngineStatistics().inFlightCount(),
                 getMembers(status),
                 describeViews(status));
     }
@@ -120,7 +123,7 @@ final class SiteMonitor implements AutoCloseable {
         if (!status.hasMajority() && (state == SiteState.ACTIVE || state == SiteState.REJOINING)) {
             return SiteState.CUT_OFF;
         }
-        return state == SiteState.ACTIVE && !source.isCurrent() ? SiteState.CATCHING_UP : state;
+        return state == SiteState.ACTIVE && !source.getEngineStatistics().isCurrent() ? SiteState.CATCHING_UP : state;
     }
 
     private static SiteState getProtocolState(Participation participation, boolean isDiskStalled) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to {@code /status}: one site, and the cluster as that site sees it.
  *
  * @param sequencerId 0 if no working sequencer is known
+ * @param inFlightCount this site's submitted transactions without an outcome
  * @param recentViews oldest first
  */
 public record SiteStatus(
@@ -18,6 +19,8 @@ public record SiteStatus(
         int sequencerId,
         long view,
         long appliedSeqno,
+        long durableSeqno,
+        long inFlightCount,
         List<Member> sites,
         List<ViewChange> recentViews) {
     /**
@@ -46,6 +49,6 @@ public record SiteStatus(
 
     /** Returns the status of a site that has not opened its files yet. */
     public static SiteStatus createStarting(int id, String name) {
-        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, List.of(), List.of());
+        return new SiteStatus(id, name, SiteState.STARTING, false, 0, 0, 0, 0, 0, List.of(), List.of());
     }
 }
