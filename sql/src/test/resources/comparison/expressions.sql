@@ -64,3 +64,12 @@ SELECT count(DISTINCT v) FROM sample, (SELECT random() v FROM sample) r
 SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": "x"}, {"a": "2", "c": [1, 2]}]') AS r (a int, b text, c int[])
 SELECT * FROM json_to_record('{"a": {"k": 1}, "b": null}') AS r (a jsonb, b date)
 SELECT ('abc'::name)[0] = 'a', ('abc'::name)[2]::text
+-- Literals that become parameters of a shared plan
+SELECT 0, -2147483648, - 2147483647, -2147483649, -32768::smallint, 1 - -1, (2), 007, 1.50, 1e2, 'x', E'a\'b\n', $q$ $1 $q$, 'a'||'b', 'é' AS e
+SELECT 0, -2147483647 - 1, -(2147483648), - 0.0, -2 ^ 2, 5 / 2, 5 / 2.0, 3 * '4', ('1'), 'a' < 'b', 't' AND 'f', coalesce('1', 2), greatest('a', 'b')
+SELECT 0, 'abcdef'::char(2), CAST('1.26' AS numeric(3, 1)), '{1,2}'::int[], 'first'::fare, 'pg_class'::regclass, date '2027-01-01' + 1, '1 day'::interval * 2
+SELECT 0, json_build_object('a', 1, 'b', 'x'), format('%s %L', 1, 'x'), concat('a', 1.0), ROW(1, 'a'), extract('year' FROM day), substring(t, 1, 2) FROM sample
+SELECT n + 1, count(*) FROM sample WHERE id > 0 GROUP BY n + 1 ORDER BY 2, 1
+SELECT id, 5 FROM sample WHERE c IN ('a  ', 'b') AND t IN ('one', 'a ') AND id BETWEEN 1 AND 2 ORDER BY (1)
+SELECT id FROM sample WHERE false AND id = 'x'
+SELECT 0, 'a' UNION SELECT 1, 'b'

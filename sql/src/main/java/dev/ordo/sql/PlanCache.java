@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.DmlPlan;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatefulFunctions;
 import dev.ordo.sql.executor.StatementPlan;
@@ -39,7 +40,7 @@ final class PlanCache implements StatementRunner {
     private static final int MAX_CATALOG_COUNT = 4;
 
     /** The bound on the cached plans of one catalog, in characters of text; a plan takes about 30 bytes for each. */
-    private static final int MAX_WEIGHT = 2 << 20;
+    private static final int MAX_WEIGHT = 1 << 20;
 
     private static final int WEIGHT_PER_STATEMENT = 200;
 
@@ -62,8 +63,17 @@ final class PlanCache implements StatementRunner {
         }
     }
 
+    private sealed interface TemplatePlan {
+        record Usable(Statement statement, List<SqlType> parameterTypes, StatementPlan plan) implements TemplatePlan {}
+
+        record Unusable() implements TemplatePlan {}
+    }
+
     private record Generation(
-            Environment environment, Cache<Key, CachedStatement> statements, Map<Integer, CompiledRoutine> routines) {}
+            Environment environment,
+            Cache<Key, CachedStatement> statements,
+            Cache<Key, TemplatePlan> templates,
+            Map<Integer, CompiledRoutine> routines) {}
 
     private final SqlEngine engine;
     private final SiteObjects siteObjects;
@@ -97,14 +107,8 @@ final class PlanCache implements StatementRunner {
                 return known.get(i);
             }
         }
-        Generation generation = new Generation(
-                createEnvironment(catalog),
-                Caffeine.newBuilder()
-                        .executor(Runnable::run)
-                        .maximumWeight(MAX_WEIGHT)
-                        .<Key, CachedStatement>weigher((key, _) -> key.text.length() + WEIGHT_PER_STATEMENT)
-                        .build(),
-                new ConcurrentHashMap<>());
+        Generation generation =
+                new Generation(createEnvironment(catalog), createCache(), createCache(), new ConcurrentHashMap<>());
         // Of two threads that race here, one loses its cached plans and nothing else.
         generations = Stream.concat(Stream.of(generation), known.stream())
                 .limit(MAX_CATALOG_COUNT)
@@ -112,10 +116,21 @@ final class PlanCache implements StatementRunner {
         return generation;
     }
 
+    private static <V> Cache<Key, V> createCache() {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(MAX_WEIGHT)
+                .<Key, V>weigher((key, _) -> key.text.length() + WEIGHT_PER_STATEMENT)
+                .build();
+    }
+
     CachedStatement getStatement(String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
         Generation generation = getGeneration(execution.getCatalog());
         CachedStatement statement = generation.statements.getIfPresent(
                 new Key(text, declaredTypes, execution.getRoleName(), execution.getSearchPath()));
+        if (statement == null && declaredTypes.isEmpty()) {
+            statement = instantiateTemplate(text, generation, execution);
+        }
         if (statement == null) {
             statement = createStatement(text, declaredTypes, execution);
             if (!statement.isDdl() && text.length() <= MAX_CACHED_LENGTH) {
@@ -129,6 +144,56 @@ final class PlanCache implements StatementRunner {
             }
         }
         return statement;
+    }
+
+    /** Returns text with the plan of its template, or null if it needs a plan of its own. */
+    private @Nullable CachedStatement instantiateTemplate(String text, Generation generation, Execution execution) {
+        StatementTemplate template = StatementTemplate.create(text);
+        if (template == null) {
+            return null;
+        }
+        Key key = new Key(template.text(), template.types(), execution.getRoleName(), execution.getSearchPath());
+        TemplatePlan planned = generation.templates.getIfPresent(key);
+        if (planned == null) {
+            planned = planTemplate(template, execution);
+            generation.templates.put(key, planned);
+        }
+        return planned instanceof TemplatePlan.Usable usable
+                ? new CachedStatement(
+                        engine,
+                        text,
+                        usable.statement,
+                        List.of(),
+                        template.instantiate(usable.plan, usable.parameterTypes),
+                        execution)
+                : null;
+    }
+
+    private TemplatePlan planTemplate(StatementTemplate template, Execution execution) {
+        try {
+            Statement statement = Parser.parseStatement(template.text()).statement();
+            List<SqlType> types = inferTypes(statement, template.types(), execution);
+            StatementPlanner planner = createPlanner(types, null, execution);
+            StatementPlan plan = plan(statement, planner);
+            return plan instanceof DmlPlan && !planner.dependsOnLiterals()
+                    ? new TemplatePlan.Usable(statement, types, plan)
+                    : new TemplatePlan.Unusable();
+        } catch (SqlException _) {
+            // Either a literal was syntax, or the original has the error too and reports it at the right position.
+            return new TemplatePlan.Unusable();
+        }
+    }
+
+    /** Returns types without unknowns. Plans are made from the result, so they are the same when it is declared. */
+    private List<SqlType> inferTypes(Statement statement, List<SqlType> types, Execution execution) {
+        if (!types.contains(Types.UNKNOWN)) {
+            return List.copyOf(types);
+        }
+        StatementPlanner planner = createPlanner(types, null, execution);
+        plan(statement, planner);
+        return planner.getParameterTypes().stream()
+                .map(type -> type.isUnknown() ? Types.TEXT : type)
+                .toList();
     }
 
     private CachedStatement createStatement(
@@ -146,21 +211,9 @@ final class PlanCache implements StatementRunner {
                             ? Types.UNKNOWN
                             : Objects.requireNonNullElse(execution.getCatalog().findType(declared.oid()), declared));
         }
-        if (types.contains(Types.UNKNOWN)) {
-            // The plan is made from the inferred types, so that it is the same when they are declared.
-            StatementPlanner planner = createPlanner(types, null, execution);
-            plan(parsed.statement(), planner);
-            types = planner.getParameterTypes().stream()
-                    .map(type -> type.isUnknown() ? Types.TEXT : type)
-                    .toList();
-        }
+        types = inferTypes(parsed.statement(), types, execution);
         return new CachedStatement(
-                engine,
-                text,
-                parsed.statement(),
-                List.copyOf(types),
-                plan(parsed.statement(), types, null, execution),
-                execution);
+                engine, text, parsed.statement(), types, plan(parsed.statement(), types, null, execution), execution);
     }
 
     private StatementPlanner createPlanner(

@@ -136,6 +136,14 @@ class AccessPathTest {
     }
 
     @Test
+    void literalSelectsPartialIndexThatNamesIt() {
+        DATABASE.execute("CREATE INDEX ON booking (created) WHERE price = 77");
+        assertThat(DATABASE.query("SELECT id FROM booking WHERE price = 77")).containsExactly("77");
+        assertThat(DATABASE.getChargedRowCount()).isLessThan(5);
+        assertThat(DATABASE.query("SELECT id FROM booking WHERE price = 78")).containsExactly("78");
+    }
+
+    @Test
     void explainNamesTheIndex() {
         assertThat(DATABASE.query("EXPLAIN SELECT name FROM customer WHERE email = 'e7' AND score > 1"))
                 .containsExactly(

@@ -68,6 +68,9 @@ final class Binder {
     boolean isModifying;
 
     boolean isWriting;
+    /** Whether an index definition that was considered has a literal, which only a literal can match. */
+    boolean dependsOnLiterals;
+
     boolean callsRoutine;
     boolean callsVolatileRoutine;
     boolean needsSnapshot;

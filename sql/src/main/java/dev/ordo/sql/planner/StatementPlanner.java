@@ -51,6 +51,11 @@ public final class StatementPlanner {
         return List.copyOf(binder.parameterTypes);
     }
 
+    /** Returns whether the planned statement could have a better plan with literals in place of its parameters. */
+    public boolean dependsOnLiterals() {
+        return binder.dependsOnLiterals;
+    }
+
     public DmlPlan planDml(DmlStatement statement) {
         BoundQuery query = binder.queries.bindStatement(statement, Scope.EMPTY, true);
         String tagPrefix = switch (statement) {

@@ -21,6 +21,7 @@ import dev.ordo.sql.executor.StatefulFunctions;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -156,12 +157,19 @@ public final class TableCompiler {
         return binder.coercions.assign(value, column);
     }
 
+    private static boolean hasLiteral(Scalar expression) {
+        return (expression instanceof Scalar.Constant && !expression.getType().isSameAs(Types.BOOL))
+                || expression.getOperands().stream().anyMatch(TableCompiler::hasLiteral);
+    }
+
     private static Scalar bindStored(Binder binder, Source.TableRows rows, SourceExpression expression) {
-        return binder.bindDefinition(
+        Scalar value = binder.bindDefinition(
                 rows.table,
                 getSearchPath(binder.catalog, rows.table),
                 () -> new ExpressionBinder(binder, createScope(rows), "a table definition")
                         .bind(expression.expression()));
+        binder.dependsOnLiterals |= hasLiteral(value);
+        return value;
     }
 
     private static Scope createScope(Source.TableRows rows) {
