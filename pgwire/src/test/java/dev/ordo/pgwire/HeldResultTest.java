@@ -5,17 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Another client commits between a transaction's first execution and its commit, which forces a replay. */
 class HeldResultTest extends ServerFixture {
     private static final String SELL = "UPDATE seats SET sold = sold + 1 WHERE id = 1 RETURNING sold";
-
-    @BeforeEach
-    void enableReplay() throws IOException {
-        client.queryRows("SELECT ordo_set_replay(true)");
-    }
 
     /** Sends the buffered messages, and adds 100 to {@code sold} once their statements have run. */
     private void commitConflictAfter(int statementCount) throws IOException {

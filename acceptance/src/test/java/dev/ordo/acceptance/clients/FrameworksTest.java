@@ -129,11 +129,6 @@ class FrameworksTest extends SingleSiteFixture {
 
     @Test
     void flywayMigratesOnceAndCleans() throws Exception {
-        try (Connection connection = cluster.connect(1);
-                Statement statement = connection.createStatement()) {
-            // Flyway keeps a transaction open on one connection while it changes the schema on another.
-            statement.execute("SELECT ordo_set_replay(true)");
-        }
         Flyway flyway = Flyway.configure()
                 .dataSource(jdbcUrl, null, null)
                 .locations("classpath:clients/migrations")
