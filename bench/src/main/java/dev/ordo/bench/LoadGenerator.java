@@ -18,9 +18,9 @@ public final class LoadGenerator {
     /** The first-free workload adds one sale from the train for each 20 other updates. */
     private static final double FIRST_FREE_SHARE = 0.05;
     /** A pool holds the connections that its rate occupies at this mean latency, plus a few. */
-    private static final double UPDATE_POOL_SECONDS = 0.2;
+    private static final double UPDATE_POOL_SECONDS = 0.25;
 
-    private static final double READ_POOL_SECONDS = 0.001;
+    private static final double READ_POOL_SECONDS = 0.005;
     private static final int SPARE_CONNECTION_COUNT = 8;
     private static final int CONNECT_THREAD_COUNT = 64;
     private static final long THREAD_STACK_BYTES = 256 * 1024;
