@@ -26,7 +26,10 @@ import java.util.function.Consumer;
  */
 final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private static final long PUBLISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final int PREFETCH_TASK_BYTES = 16 << 10;
+    /** An entry usually waits tens of milliseconds for its acks, so decoding in groups saves wake-ups for free. */
+    private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
 
     /** Is told of each publication, on the apply thread. */
@@ -47,10 +50,11 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final ExecutorService prefetchThreads;
     private final ExecutorService applyThread;
     private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
-    // The next three belong to the protocol thread.
+    // The next four belong to the protocol thread.
     private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
     private List<Slot> undecodedSlots = new ArrayList<>();
     private List<Slot> uniformSlots = new ArrayList<>();
+    private long decodeDeadlineNanos;
     private volatile boolean isClosed;
 
     ApplyPipeline(
@@ -79,6 +83,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     @Override
     public void deliverOptimistic(Entry entry) {
+        if (undecodedSlots.isEmpty()) {
+            decodeDeadlineNanos = System.nanoTime() + DECODE_INTERVAL_NANOS;
+        }
         Slot slot = new Slot(entry, new CompletableFuture<>());
         optimisticSlots.addLast(slot);
         undecodedSlots.add(slot);
@@ -86,7 +93,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     @Override
     public void discardOptimistic(long firstSeqno) {
-        flush();
+        dispatchUndecodedSlots();
         List<Slot> discardedSlots = new ArrayList<>();
         while (!optimisticSlots.isEmpty() && optimisticSlots.getLast().entry().seqno() >= firstSeqno) {
             discardedSlots.add(optimisticSlots.removeLast());
@@ -112,16 +119,23 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         stateTransferStarter.accept(reason);
     }
 
-    /** Hands the entries since the last call to the other threads, with one wake-up each. Protocol thread only. */
+    /** Hands entries to the other threads, with one wake-up each. Protocol thread only. */
     void flush() {
-        if (!undecodedSlots.isEmpty()) {
-            List<Slot> slots = undecodedSlots;
-            undecodedSlots = new ArrayList<>();
-            decodeThread.execute(() -> decodeEntries(slots));
+        boolean isApplyWaiting = undecodedSlots.size() > optimisticSlots.size();
+        if (isApplyWaiting || System.nanoTime() - decodeDeadlineNanos >= 0) {
+            dispatchUndecodedSlots();
         }
         if (!uniformSlots.isEmpty()) {
             applyQueue.add(new UniformBatch(uniformSlots, System.nanoTime()));
             uniformSlots = new ArrayList<>();
+        }
+    }
+
+    private void dispatchUndecodedSlots() {
+        if (!undecodedSlots.isEmpty()) {
+            List<Slot> slots = undecodedSlots;
+            undecodedSlots = new ArrayList<>();
+            decodeThread.execute(() -> decodeEntries(slots));
         }
     }
 

@@ -70,6 +70,7 @@ final class PeerNetwork implements Network, AutoCloseable {
 
     /** Starts to accept connections. The protocol thread must have started. */
     void start() {
+        transport.setDisconnectListener(peerId -> protocolThread.post(core -> core.handleDisconnect(peerId)));
         transport.start();
     }
 

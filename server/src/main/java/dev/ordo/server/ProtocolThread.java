@@ -29,8 +29,10 @@ final class ProtocolThread implements AutoCloseable {
     private boolean isFlushQueued;
     private @Nullable Future<?> timer;
     private long timerDeadlineNanos;
+    private long reportedAppliedSeqno;
     private volatile @Nullable BroadcastStatus status;
     private volatile long statusNanos;
+    private volatile long appliedSeqno;
     private volatile boolean isStopped;
 
     ProtocolThread(SiteThreads threads) {
@@ -69,6 +71,11 @@ final class ProtocolThread implements AutoCloseable {
     void handleEvent(Consumer<Broadcast> event) {
         runGuarded(event);
         queueFlush();
+    }
+
+    /** Passes {@link Broadcast#handleApplied} with the next flush. It is not urgent, so it causes no wake-up. */
+    void reportApplied(long seqno) {
+        appliedSeqno = seqno;
     }
 
     boolean isCurrentThread() {
@@ -110,6 +117,10 @@ final class ProtocolThread implements AutoCloseable {
 
     private void flushBroadcast(Broadcast core) {
         isFlushQueued = false;
+        if (appliedSeqno != reportedAppliedSeqno) {
+            reportedAppliedSeqno = appliedSeqno;
+            core.handleApplied(reportedAppliedSeqno);
+        }
         long delayNanos = Math.min(core.flush(), STATUS_INTERVAL_NANOS);
         long nowNanos = System.nanoTime();
         if (timer == null || nowNanos + delayNanos - timerDeadlineNanos < -TimeUnit.MICROSECONDS.toNanos(100)) {

@@ -60,8 +60,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
 
     /** Confirms applied entries to the broadcast, and records the latency of this site's own. */
     void handlePublished(List<Entry> entries) {
-        long lastSeqno = entries.getLast().seqno();
-        protocolThread.post(core -> core.handleApplied(lastSeqno));
+        protocolThread.reportApplied(entries.getLast().seqno());
         for (Entry entry : entries) {
             if (entry.body() instanceof Payload payload
                     && payload.originSiteId() == siteId

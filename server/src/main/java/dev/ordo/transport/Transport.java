@@ -36,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +90,7 @@ public final class Transport implements BulkTransport, Closeable {
 
     private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
+    private volatile IntConsumer disconnectListener = _ -> {};
 
     /** Binds {@code listenAddress}. No connection is made or accepted before {@link #start}. */
     public Transport(
@@ -306,6 +308,11 @@ public final class Transport implements BulkTransport, Closeable {
                 pipeline -> registerConnection(pipeline, peerId, lane, isDialer));
     }
 
+    /** Sets the listener that gets a peer's id when its control connection closes and has not been replaced. */
+    public void setDisconnectListener(IntConsumer listener) {
+        disconnectListener = listener;
+    }
+
     private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane, boolean isDialer) {
         LaneConnection connection = new LaneConnection(peerId, lane, pipeline.channel(), receiver, counters);
         connection.addHandlers(pipeline);
@@ -317,7 +324,11 @@ public final class Transport implements BulkTransport, Closeable {
         if (replacedConnection != null) {
             replacedConnection.close();
         }
-        pipeline.channel().closeFuture().addListener(_ -> connections.compareAndSet(index, connection, null));
+        pipeline.channel().closeFuture().addListener(_ -> {
+            if (connections.compareAndSet(index, connection, null) && lane == Lane.CONTROL) {
+                disconnectListener.accept(peerId);
+            }
+        });
         channels.add(pipeline.channel());
         counters.connectionCount.increment();
     }

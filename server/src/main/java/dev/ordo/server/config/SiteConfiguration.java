@@ -28,6 +28,7 @@ public final class SiteConfiguration {
     private static final String CLUSTER_ID_KEY = "cluster.id";
     private static final String SITE_ID_KEY = "site.id";
     private static final long MAX_AUTOMATIC_HEAP_BYTES = 16L << 30;
+    private static final long WORKING_HEAP_MEBIBYTES = 4096;
 
     private final Path file;
     private final Map<String, String> values;
@@ -255,11 +256,16 @@ public final class SiteConfiguration {
     /** Returns the options of the JVM that runs this site, without the class path. */
     public List<String> getJvmOptions() {
         long heapMebibytes = getHeapBytes() >> 20;
+        // Page faults while the heap grows stall every thread, so a large site touches its working heap at the start.
+        // The collector aims to stay within that, and uses the rest only for large transactions.
+        boolean isLarge = heapMebibytes >= WORKING_HEAP_MEBIBYTES;
         return List.of(
                 "-XX:+UseZGC",
                 "-XX:+UseCompactObjectHeaders",
                 "-Xmx%dm".formatted(heapMebibytes),
-                "-Xms%dm".formatted(heapMebibytes / 4),
+                "-Xms%dm".formatted(isLarge ? WORKING_HEAP_MEBIBYTES : heapMebibytes / 4),
+                "-XX:SoftMaxHeapSize=%dm".formatted(Math.min(WORKING_HEAP_MEBIBYTES, heapMebibytes)),
+                isLarge ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
                 "-XX:-ZUncommit",
                 "-XX:ActiveProcessorCount=" + getCpuCount(),
                 "-XX:+ExitOnOutOfMemoryError",
