@@ -18,7 +18,15 @@ final class AdmissionControl {
     private static final int MAX_WINDOW = 50_000;
     private static final long MAX_PENDING_BYTES = 64 << 20;
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final double TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    private static final double TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Throttling starts when the delay is above the target, and no lower than it was this many intervals before. */
+    private static final int ONSET_INTERVAL_COUNT = 5;
+
+    /** It starts sooner if the delay has grown by {@link #STEEP_GROWTH_NANOS} in each of this many intervals. */
+    private static final int STEEP_INTERVAL_COUNT = 3;
+
+    private static final long STEEP_GROWTH_NANOS = INTERVAL_NANOS / 4;
 
     /** The window opens fully after this long without excess delay or refusals. */
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -33,7 +41,7 @@ final class AdmissionControl {
     private static final double TARGET_WRITE_PRESSURE = 0.5;
 
     /** The weight of one interval in the average completion rate. */
-    private static final double RATE_WEIGHT = 0.25;
+    private static final double RATE_WEIGHT = 0.15;
 
     private final Store store;
     private final Submitter submitter;
@@ -50,6 +58,10 @@ final class AdmissionControl {
     private long totalLatencyNanos;
     private int completedCount;
     private double completionsPerNano;
+    private int excessIntervalCount;
+    private int steepIntervalCount;
+    private double lastDelayNanos;
+    private double firstExcessDelayNanos;
     private double baseLatencyNanos = Double.MAX_VALUE;
 
     AdmissionControl(Store store, Scheduler scheduler, Submitter submitter, Counters counters) {
@@ -125,7 +137,8 @@ final class AdmissionControl {
         double applyDelayNanos = minApplyDelayNanos == Long.MAX_VALUE ? 0 : minApplyDelayNanos;
         double delayNanos = Math.max(applyDelayNanos, minLatencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
         double pressureRatio = store.getWritePressure() / TARGET_WRITE_PRESSURE;
-        if (delayNanos > TARGET_DELAY_NANOS || pressureRatio > 1) {
+        boolean isThrottling = nowNanos - lastCongestionNanos < RECOVERY_NANOS;
+        if (isQueueStanding(delayNanos) || (isThrottling && delayNanos > TARGET_DELAY_NANOS) || pressureRatio > 1) {
             lastCongestionNanos = nowNanos;
         }
         if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
@@ -138,6 +151,22 @@ final class AdmissionControl {
         }
         double rate = Math.max(completionsPerNano, (completionsPerNano + lastRate) / 2);
         window = Math.clamp(MIN_WINDOW + (long) (rate * allowedNanos), MIN_WINDOW, MAX_WINDOW);
+    }
+
+    /** The backlog after a pause or a view change shrinks from its first interval on, and is no reason to refuse. */
+    private boolean isQueueStanding(double delayNanos) {
+        excessIntervalCount = delayNanos > TARGET_DELAY_NANOS ? excessIntervalCount + 1 : 0;
+        steepIntervalCount = delayNanos - lastDelayNanos > STEEP_GROWTH_NANOS ? steepIntervalCount + 1 : 0;
+        lastDelayNanos = delayNanos;
+        if (excessIntervalCount > 0 && steepIntervalCount >= STEEP_INTERVAL_COUNT) {
+            return true;
+        }
+        if (excessIntervalCount % ONSET_INTERVAL_COUNT != 1) {
+            return false;
+        }
+        boolean isStanding = excessIntervalCount > 1 && delayNanos >= firstExcessDelayNanos;
+        firstExcessDelayNanos = delayNanos;
+        return isStanding;
     }
 
     private void checkBelow(int limit) {

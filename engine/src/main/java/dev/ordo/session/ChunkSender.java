@@ -2,7 +2,6 @@ package dev.ordo.session;
 
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
-import dev.ordo.statemachine.Step;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,16 +21,18 @@ final class ChunkSender {
     /** Longer than a commit's timeout, because applying another large transaction can take seconds. */
     private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final byte[] SENT_CHUNK = {};
+
     private final SiteServices site;
     private final long groupId;
-    private final List<Step> chunks;
+    private final List<byte[]> chunks;
     private final Consumer<Boolean> listener;
     private int sentCount;
     private boolean hasFailed;
     private long lastSendNanos;
 
     /** listener gets true when the last chunk has been submitted, or false when the transfer is given up. */
-    ChunkSender(SiteServices site, long groupId, List<Step> chunks, Consumer<Boolean> listener) {
+    ChunkSender(SiteServices site, long groupId, List<byte[]> chunks, Consumer<Boolean> listener) {
         this.site = site;
         this.groupId = groupId;
         this.chunks = chunks;
@@ -56,8 +57,7 @@ final class ChunkSender {
             return;
         }
         lastSendNanos = nowNanos;
-        Message chunk =
-                new Message.Chunk(groupId, sentCount, chunks.get(sentCount).encode());
+        Message chunk = new Message.Chunk(groupId, sentCount, chunks.set(sentCount, SENT_CHUNK));
         Futures.whenDone(
                 site.submitter.submit(MessageCodec.encodeMessage(chunk), CHUNK_TIMEOUT_NANOS),
                 delivery -> hasFailed |= !(delivery instanceof Submitter.Applied));

@@ -79,22 +79,22 @@ final class CommitEncoder {
         return new Step(null, dropRepeatedReads(reads), transaction.getNetWrites());
     }
 
-    /** Splits a plain step into steps of bounded size: first the reads, then the writes. */
-    static List<Step> splitIntoChunks(Step whole) {
-        List<Step> chunks = new ArrayList<>();
+    /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */
+    static List<byte[]> encodeChunks(Step whole) {
+        List<byte[]> chunks = new ArrayList<>();
         addChunks(whole.reads(), read -> read.key().length, reads -> new Step(null, reads, List.of()), chunks);
         addChunks(whole.writes(), Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
         return chunks;
     }
 
     private static <T> void addChunks(
-            List<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<Step> chunks) {
+            List<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<byte[]> chunks) {
         int start = 0;
         long byteCount = 0;
         for (int index = 0; index < elements.size(); index++) {
             byteCount += sizer.applyAsInt(elements.get(index)) + 2L;
             if (byteCount >= CHUNK_BYTES || index == elements.size() - 1) {
-                chunks.add(stepFactory.apply(elements.subList(start, index + 1)));
+                chunks.add(stepFactory.apply(elements.subList(start, index + 1)).encode());
                 start = index + 1;
                 byteCount = 0;
             }

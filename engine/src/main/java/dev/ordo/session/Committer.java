@@ -39,12 +39,20 @@ final class Committer {
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
             throw gate.createRefusal(true);
         }
-        List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()
-                ? encoder.createReplayableSteps(transaction)
-                : List.of(CommitEncoder.createPlainStep(transaction));
-        Message.Commit message =
-                new Message.Commit(transaction.getSnapshotSeqno(), transactionTimestamp, requestKey, steps, 0, 0);
-        PendingCommit pending = new PendingCommit(transaction, client, gate, message);
+        List<Step> steps = List.of();
+        List<byte[]> chunks = List.of();
+        if (transaction.isLarge()) {
+            chunks = CommitEncoder.encodeChunks(CommitEncoder.createPlainStep(transaction));
+            transaction.discardReadsAndWrites();
+        } else if (transaction.isReplayable() && site.stateMachine.isReplayEnabled()) {
+            steps = encoder.createReplayableSteps(transaction);
+        } else {
+            steps = List.of(CommitEncoder.createPlainStep(transaction));
+        }
+        long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
+        Message.Commit message = new Message.Commit(
+                transaction.getSnapshotSeqno(), transactionTimestamp, requestKey, steps, chunkGroupId, chunks.size());
+        PendingCommit pending = new PendingCommit(transaction, client, gate, message, chunks);
         if (pending.hasPendingWrites) {
             Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
             if (conflict != null) {
@@ -55,7 +63,7 @@ final class Committer {
             }
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
-        site.admission.admitCommit(!transaction.isLarge());
+        site.admission.admitCommit(chunks.isEmpty());
         if (pending.hasPendingWrites) {
             site.earlyAbort.addPendingWrites(message, pending);
         }
@@ -75,6 +83,7 @@ final class Committer {
         final Attachments.LocalClient client;
         final ReadGate gate;
         final Message.Commit message;
+        final List<byte[]> chunks;
         final boolean hasPendingWrites;
         long deadlineNanos;
         long submitNanos;
@@ -83,7 +92,9 @@ final class Committer {
                 RecordingTransaction transaction,
                 Attachments.LocalClient client,
                 ReadGate gate,
-                Message.Commit message) {
+                Message.Commit message,
+                List<byte[]> chunks) {
+            this.chunks = chunks;
             this.transaction = transaction;
             this.client = client;
             this.gate = gate;
@@ -102,7 +113,7 @@ final class Committer {
         }
 
         void send() {
-            if (transaction.isLarge()) {
+            if (!chunks.isEmpty()) {
                 sendChunks();
                 return;
             }
@@ -113,10 +124,7 @@ final class Committer {
         }
 
         private void sendChunks() {
-            List<Step> chunks = CommitEncoder.splitIntoChunks(message.steps().getFirst());
-            long groupId = site.nextRandomLong();
-            Message.Commit last = new Message.Commit(
-                    message.snapshotSeqno(), 0, message.requestKey(), List.of(), groupId, chunks.size());
+            long groupId = message.chunkGroupId();
             long timeoutNanos = Submitter.DEFAULT_TIMEOUT_NANOS + chunks.size() * TIMEOUT_NANOS_PER_CHUNK;
             ChunkSender sender = new ChunkSender(site, groupId, chunks, isSent -> {
                 if (!isSent) {
@@ -125,7 +133,7 @@ final class Committer {
                     return;
                 }
                 deadlineNanos = site.scheduler.getNanoTime() + timeoutNanos;
-                Futures.whenDone(site.submitter.submit(MessageCodec.encodeMessage(last), timeoutNanos), delivery -> {
+                Futures.whenDone(site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos), delivery -> {
                     if (!(delivery instanceof Submitter.Applied)) {
                         discardChunks(groupId);
                     }
@@ -138,7 +146,7 @@ final class Committer {
         private void handleDelivery(Submitter.Delivery delivery) {
             switch (delivery) {
                 case Submitter.Applied applied -> {
-                    if (transaction.isLarge()) {
+                    if (!chunks.isEmpty()) {
                         site.admission.handleAbandonedCommit();
                     } else {
                         site.admission.handleAppliedCommit(site.scheduler.getNanoTime() - submitNanos);

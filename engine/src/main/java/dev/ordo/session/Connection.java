@@ -3,6 +3,7 @@ package dev.ordo.session;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.RequestTable;
+import dev.ordo.storage.ReadMode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,12 @@ public final class Connection implements AutoCloseable {
             localClient = cached;
         }
         return cached;
+    }
+
+    void checkSessionLocks(ReadMode mode) {
+        if (sessionLocks != null) {
+            sessionLocks.checkHeld(mode);
+        }
     }
 
     SessionLocks getSessionLocks() {

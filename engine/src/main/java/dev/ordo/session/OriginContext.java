@@ -4,6 +4,7 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -124,12 +126,18 @@ final class OriginContext implements ExecutionContext {
     @Nullable
     CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         unusedSequenceValues = null;
-        if (!isReplayable || chargedRowCount > Replayer.MAX_ROW_COUNT) {
+        if (!isReplayable || chargedRowCount > Replayer.MAX_ROW_COUNT || mayHoldPassword(statement)) {
             return null;
         }
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
         return new CapturedStatement(
                 statement, parameters, getRoleName(), getSearchPath(), getTimeZone(), values, result);
+    }
+
+    /** A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either. */
+    private static boolean mayHoldPassword(PreparedSql statement) {
+        return (statement.isDdl() || statement.getStatement() instanceof Statement.Do)
+                && statement.getText().toLowerCase(Locale.ROOT).contains("password");
     }
 
     boolean hasDeferredChecks() {

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The origin's view of the keyspace. It records reads and writes by statement, and enforces their limits. */
 final class RecordingTransaction extends BufferedTransaction {
-    static final int MAX_WRITE_COUNT = 4_000_000;
-    static final long MAX_WRITE_BYTES = 512 << 20;
+    /** Every site applies a transaction in one step. These limits keep that step within a lease duration. */
+    static final int MAX_WRITE_COUNT = 1_500_000;
+
+    static final long MAX_WRITE_BYTES = 256 << 20;
     static final int MAX_ROW_BYTES = 4 << 20;
-    static final int MAX_READ_COUNT = 4_000_000;
+    static final int MAX_READ_COUNT = 3_000_000;
 
     /** A transaction with more statements is not replayed, and stops keeping their inputs and results. */
     private static final int MAX_REPLAYED_STEP_COUNT = 256;
@@ -182,6 +184,13 @@ final class RecordingTransaction extends BufferedTransaction {
         steps.subList(stepCount, steps.size()).clear();
         receivedStepCount = Math.min(receivedStepCount, stepCount);
         endStep(null);
+    }
+
+    /** Frees the read and write sets once they are encoded, because applying them takes as much memory again. */
+    void discardReadsAndWrites() {
+        reads.clear();
+        steps.clear();
+        rollbackToSavepoint(0);
     }
 
     void releaseSnapshot() {

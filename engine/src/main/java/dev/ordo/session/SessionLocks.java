@@ -1,7 +1,12 @@
 package dev.ordo.session;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.SessionLockTable;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +59,24 @@ final class SessionLocks {
             }
         }
         return held != null;
+    }
+
+    /** Throws if the session has lost a lock because this site dropped out of the view. */
+    void checkHeld(ReadMode mode) {
+        if (locksById.isEmpty()) {
+            return;
+        }
+        try (Snapshot latest = site.store.acquireSnapshot()) {
+            locksById.forEach((lockId, held) -> {
+                if (!SessionLockTable.isHeld(latest, lockId, site.config.siteId(), held.ownerId(), mode)) {
+                    throw new SqlException(
+                                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                    "transaction aborted: the session lost advisory lock " + lockId
+                                            + " while this site was out of contact")
+                            .withHint("Unlock it and take it again, or reconnect.");
+                }
+            });
+        }
     }
 
     /** Releases all locks, without blocking. */

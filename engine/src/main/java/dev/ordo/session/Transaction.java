@@ -16,6 +16,7 @@ import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -207,6 +208,7 @@ public final class Transaction {
         }
         CompletableFuture<Long> outcome;
         try {
+            connection.checkSessionLocks(mode);
             closeRemainders();
             current.closeCursors(0);
             if (context.hasDeferredChecks()) {
@@ -348,7 +350,8 @@ public final class Transaction {
                 + switch (value) {
                     case String text -> text.length();
                     case byte[] bytes -> bytes.length;
-                    case Jsonb document -> document.toString().length();
+                    case Jsonb document -> estimateValueBytes(document.root());
+                    case Map<?, ?> members -> estimateRowBytes(members.values().toArray());
                     case List<?> members -> estimateRowBytes(members.toArray());
                     case null, default -> 0;
                 };

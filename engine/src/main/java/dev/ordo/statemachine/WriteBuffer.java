@@ -49,6 +49,12 @@ final class WriteBuffer {
 
     /** Undoes all writes but the first writeCount. */
     void truncate(int writeCount) {
+        if (writeCount == 0) {
+            log.clear();
+            latestByKey.clear();
+            rangeDeletions.clear();
+            byteCount = 0;
+        }
         while (log.size() > writeCount) {
             Entry entry = log.removeLast();
             byteCount -= entry.write.getByteCount();

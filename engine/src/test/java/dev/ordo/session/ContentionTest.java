@@ -160,6 +160,16 @@ class ContentionTest {
     }
 
     @Test
+    void refusesNothingAfterAPause() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 200_000);
+        offerUpdates(1, Duration.ofSeconds(1));
+        cluster.getSite(1).isInboundBlocked = true;
+        cluster.schedule(Duration.ofMillis(800).toNanos(), () -> cluster.getSite(1).isInboundBlocked = false);
+
+        assertThat(offerUpdates(1, Duration.ofSeconds(3)).refusalCounts).containsOnly(0);
+    }
+
+    @Test
     void throttlesOnlyTheClientsOfASlowSite() {
         cluster.getSite(3).applyNanosPerMessage = 400_000;
 
