@@ -1,0 +1,29 @@
+package dev.ordo.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.cli.cluster.DelayMatrix;
+import dev.ordo.cli.faults.FaultTest;
+import dev.ordo.cli.faults.Scenario;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A short {@code ordo fault-test} on three sites with wide-area delays. */
+class FaultToleranceTest {
+    @Test
+    void keepsPromisesUnderFaults() throws Exception {
+        var scenarios = List.of(
+                Scenario.KILL_SEQUENCER,
+                Scenario.ISOLATE_SEQUENCER,
+                Scenario.PAUSE_MINORITY,
+                Scenario.OLD_DISK,
+                Scenario.WIPE_DISKS,
+                Scenario.KILL_ALL);
+        try (var sites = TestCluster.start(DelayMatrix.createDefault(3), FaultTest.CLUSTER_SETTINGS)) {
+            var plan = new FaultTest.Plan(scenarios, 1, 50, 2, 1);
+            var test =
+                    new FaultTest(sites.getCluster(), plan, sites.getDirectory().resolve("history"), System.out);
+            assertThat(test.run()).isEmpty();
+        }
+    }
+}
