@@ -121,8 +121,12 @@ public final class PostgresComparison implements AutoCloseable {
     }
 
     private static boolean isOrdered(String text) {
-        return Parser.parseStatement(text).statement() instanceof Query query
-                && !query.orderBy().isEmpty();
+        try {
+            return Parser.parseStatement(text).statement() instanceof Query query
+                    && !query.orderBy().isEmpty();
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     @Override

@@ -92,6 +92,20 @@ class ResourceLimitsTest {
     }
 
     @Test
+    void functionThatPostgresHasIsUnsupportedRatherThanUndefined() {
+        assertThatThrownBy(() -> new TestDatabase().execute("SELECT to_tsvector('a')"))
+                .hasMessage("the function to_tsvector is not supported");
+    }
+
+    @Test
+    void loopAppendsToArrayInLinearWork() {
+        TestDatabase database = new TestDatabase();
+        database.execute(
+                "DO $$ DECLARE a int[]; b int[]; BEGIN FOR i IN 1..100000 LOOP a := a || i; b[i] := a[i]; END LOOP; ASSERT a = b; END $$");
+        assertThat(database.getChargedRowCount()).isLessThan(200_000);
+    }
+
+    @Test
     void longFlatStatementsRun() {
         TestDatabase database = new TestDatabase();
         database.execute("CREATE TABLE t (a int PRIMARY KEY, b int)");

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the scripts in {@code comparison/} with PostgreSQL. A line that is not indented starts a statement. */
 class ScriptedComparisonTest {
     @ParameterizedTest
-    @ValueSource(strings = {"queries", "modifications", "routines", "expressions"})
+    @ValueSource(strings = {"queries", "modifications", "routines", "expressions", "idioms"})
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =
                 Resources.toString(getClass().getResource("/comparison/" + name + ".sql"), StandardCharsets.UTF_8);

@@ -15,6 +15,7 @@ public final class Call extends Scalar {
     private final FunctionBody.@Nullable Binary binaryBody;
     private final boolean isStrict;
     private final boolean mayBeLarge;
+    private final boolean hasStringArgument;
 
     public Call(ResolvedFunction function, List<Scalar> arguments) {
         super(
@@ -23,6 +24,8 @@ public final class Call extends Scalar {
                 function.definition().volatility() == Volatility.VOLATILE,
                 arguments);
         this.function = function;
+        this.hasStringArgument =
+                arguments.stream().anyMatch(argument -> argument.getType().length() < 0);
         this.mayBeLarge =
                 function.returnType().length() < 0 && function.returnType().kind() != TypeKind.NUMERIC;
         this.body = (FunctionBody.Scalar) function.body();
@@ -57,9 +60,23 @@ public final class Call extends Scalar {
         if (binaryBody != null) {
             Object left = operands[0].evaluate(frame);
             Object right = operands[1].evaluate(frame);
-            return left == null || right == null ? null : binaryBody.applyBinary(frame.execution, left, right);
+            if (left == null || right == null) {
+                return null;
+            }
+            if (hasStringArgument) {
+                frame.execution.chargeWork(getLength(left) + getLength(right));
+            }
+            return binaryBody.applyBinary(frame.execution, left, right);
         }
-        return apply(frame.execution, frame.evaluateAll(operands));
+        @Nullable Object[] arguments = frame.evaluateAll(operands);
+        for (int i = 0; hasStringArgument && i < arguments.length; i++) {
+            frame.execution.chargeWork(getLength(arguments[i]));
+        }
+        return apply(frame.execution, arguments);
+    }
+
+    private static long getLength(@Nullable Object value) {
+        return value instanceof String text ? text.length() : value instanceof byte[] bytes ? bytes.length : 0;
     }
 
     /** Calls the function on arguments. */

@@ -13,6 +13,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Values;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,6 +41,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private int depth;
     private long memoryBytes;
     private long reservedBytes;
+    private @Nullable Object statementToken;
 
     /** The size of the values that functions have returned since the last row. */
     private long transientBytes;
@@ -169,7 +171,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     void chargeTransientValue(Object value) {
-        transientBytes += MemoryAccount.estimateSize(value);
+        transientBytes += Values.estimateSize(value);
         checkMemory(transientBytes);
     }
 
@@ -277,5 +279,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public void reserveMemory(long byteCount) {
         context.reserveMemory(byteCount);
+    }
+
+    @Override
+    public Object getStatementToken() {
+        if (statementToken == null) {
+            statementToken = new Object();
+        }
+        return statementToken;
     }
 }

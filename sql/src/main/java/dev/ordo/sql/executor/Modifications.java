@@ -73,12 +73,13 @@ public final class Modifications {
             @Nullable Scalar condition,
             int firstExcludedSlot) {}
 
-    /** Inserts values, which has one expression for each column. */
+    /** Inserts values, which has one expression for each column. xmaxSlot receives 0 for an insert and 1 for an update. */
     public record Insert(
             Operator input,
             Target target,
             Scalar[] values,
-            @Nullable ConflictAction onConflict) implements Operator.Unary {
+            @Nullable ConflictAction onConflict,
+            int xmaxSlot) implements Operator.Unary {
         @Override
         public Cursor open(Frame frame) {
             Set<ByteBuffer> writtenKeys = onConflict != null && onConflict.assignments != null ? new HashSet<>() : null;
@@ -112,6 +113,7 @@ public final class Modifications {
                 writtenKeys.add(ByteBuffer.wrap(key));
             }
             target.storeRow(frame, row.slots);
+            frame.slots[xmaxSlot] = 0L;
             return true;
         }
 
@@ -148,6 +150,7 @@ public final class Modifications {
             target.writer.checkDefinitionIsCurrent(frame.execution);
             writtenKeys.add(ByteBuffer.wrap(target.writer.updateRow(key, oldRow, newRow, frame.execution)));
             target.storeRow(frame, newRow);
+            frame.slots[xmaxSlot] = 1L;
             return true;
         }
 

@@ -9,7 +9,9 @@ import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.TEXT;
 
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.Definitions.Call;
+import dev.ordo.sql.type.GrowingArray;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Values;
@@ -42,6 +44,14 @@ final class ArrayFunctions {
                 .optional(1)
                 .nullable()
                 .rows(call -> call.isNull(0) ? List.of() : splitText(call));
+        all.define("trim_array", ANYARRAY, ANYARRAY, INT4).scalar(call -> {
+            int size = call.getList(0).size();
+            if (call.getLong(1) < 0 || call.getLong(1) > size) {
+                throw new SqlException(
+                        SqlState.ARRAY_SUBSCRIPT_ERROR, "number of elements to trim must be between 0 and " + size);
+            }
+            return new ArrayList<>(call.getList(0).subList(0, size - (int) call.getLong(1)));
+        });
         all.define("unnest", ANYELEMENT, ANYARRAY).rows(call -> call.getList(0));
     }
 
@@ -74,7 +84,11 @@ final class ArrayFunctions {
         for (String name : List.of("||", "array_append")) {
             all.define(name, ANYCOMPATIBLEARRAY, ANYCOMPATIBLEARRAY, ANYCOMPATIBLE)
                     .nullable()
-                    .scalar(ArrayFunctions::concatenate);
+                    .scalar(call -> GrowingArray.withElement(
+                            call.getList(0),
+                            call.getList(0).size(),
+                            call.values()[1],
+                            call.context().getStatementToken()));
         }
         for (String name : List.of("||", "array_prepend")) {
             all.define(name, ANYCOMPATIBLEARRAY, ANYCOMPATIBLE, ANYCOMPATIBLEARRAY)

@@ -1,6 +1,7 @@
 package dev.ordo.sql.function;
 
 import dev.ordo.sql.type.ValueContext;
+import org.jspecify.annotations.Nullable;
 
 /** Supplies every input of a function that is not an argument, so that replay can repeat it. */
 public interface FunctionContext extends ValueContext {
@@ -12,6 +13,11 @@ public interface FunctionContext extends ValueContext {
 
     /** Returns 64 random bits, for {@code random()} and {@code gen_random_uuid()}. */
     long nextRandomLong();
+
+    /** Returns an object that only the running statement has, and that refers to nothing; or null outside one. */
+    default @Nullable Object getStatementToken() {
+        return null;
+    }
 
     /** Charges work that grows with the arguments, in units of about one byte processed; throws past the budget. */
     default void chargeWork(long units) {}

@@ -56,7 +56,14 @@ final class LikeOperators {
             } else if (retryPatternIndex < 0) {
                 return false;
             } else {
-                retryTextIndex += Character.charCount(text.codePointAt(retryTextIndex));
+                char first = pattern.charAt(retryPatternIndex);
+                // A literal after the percent sign can match only where it occurs.
+                retryTextIndex = first == '%' || first == '_' || first == '\\'
+                        ? text.offsetByCodePoints(retryTextIndex, 1)
+                        : text.indexOf(first, retryTextIndex + 1);
+                if (retryTextIndex < 0) {
+                    return false;
+                }
                 textIndex = retryTextIndex;
                 patternIndex = retryPatternIndex;
             }

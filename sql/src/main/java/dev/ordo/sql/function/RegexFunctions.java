@@ -35,6 +35,11 @@ final class RegexFunctions {
                 .scalar(call -> collectGroups(call, getLocalOptions(call)).stream()
                         .findFirst()
                         .orElse(null));
+        all.define("regexp_substr", TEXT, TEXT, TEXT).scalar(call -> {
+            @Nullable Object[] arguments = {call.get(0), "(" + call.getText(1) + ")"};
+            List<List<@Nullable String>> matches = collectGroups(new Call(call.context(), call.types(), arguments), "");
+            return matches.isEmpty() ? null : matches.getFirst().getFirst();
+        });
         all.define("regexp_matches", TEXT.arrayType(), TEXT, TEXT, TEXT)
                 .optional(1)
                 .rows(call -> collectGroups(call, call.getText(2, "")));

@@ -6,7 +6,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.executor.Construct;
-import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
@@ -18,6 +17,7 @@ import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -149,7 +149,7 @@ final class Coercions {
         }
         try {
             Object value = call.apply(ConstantContext.INSTANCE, getConstants(call.getOperands()));
-            long byteCount = MemoryAccount.estimateSize(value);
+            long byteCount = Values.estimateSize(value);
             discardedBytes += byteCount > MAX_FOLDED_BYTES ? byteCount : 0;
             return byteCount > MAX_FOLDED_BYTES ? call : new Scalar.Constant(call.getType(), value);
         } catch (SqlException _) {

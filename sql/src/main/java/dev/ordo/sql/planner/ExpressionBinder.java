@@ -21,6 +21,7 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** Binds the expressions of one clause. */
 final class ExpressionBinder {
     private static final int MAX_EXPRESSION_SIZE = 1_000_000;
+
+    private static final Set<String> SYSTEM_COLUMN_NAMES = Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
     final Binder binder;
     final Scope scope;
@@ -199,6 +202,9 @@ final class ExpressionBinder {
         }
         if (tableName != null && relation == null) {
             throw createMissingRelation(tableName, reference.position());
+        }
+        if (SYSTEM_COLUMN_NAMES.contains(reference.name()) && !scope.variables.isEmpty()) {
+            throw SqlException.unsupported("the system column " + reference.name());
         }
         String name = tableName == null ? '"' + reference.name() + '"' : tableName + "." + reference.name();
         throw Binder.createError(SqlState.UNDEFINED_COLUMN, "column %s does not exist", name)

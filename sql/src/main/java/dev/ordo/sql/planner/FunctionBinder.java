@@ -242,6 +242,9 @@ final class FunctionBinder {
         }
         Invocation invocation = resolve(false);
         ResolvedFunction function = invocation.function;
+        if (name.equals("unnest") && getFieldTypes(function.returnType()).equals(getFieldTypes(shape))) {
+            return invocation;
+        }
         if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
@@ -251,6 +254,12 @@ final class FunctionBinder {
                 new ResolvedFunction(
                         function.definition(), function.argumentTypes(), shape, new RoutineBody(body.routine(), shape)),
                 invocation.arguments);
+    }
+
+    private static List<SqlType> getFieldTypes(SqlType recordType) {
+        return recordType.fields().stream()
+                .map(field -> field.type().withoutModifier())
+                .toList();
     }
 
     /** Returns the arguments by position. Of the built-in functions, only make_interval has named parameters. */
@@ -274,6 +283,11 @@ final class FunctionBinder {
     }
 
     private ResolvedFunction resolveOverload(List<Scalar> arguments, List<String> argumentNames) {
+        if (routines.isEmpty()
+                && binder.environment.getFunctions().getOverloads(name).isEmpty()
+                && PostgresFunctionNames.contains(name)) {
+            throw SqlException.unsupported("the function " + name);
+        }
         // A qualified name, or one with named arguments, matches no built-in function.
         boolean isUserOnly = !routines.isEmpty() && (call.name().schema() != null || !argumentNames.isEmpty());
         String lookupName = isUserOnly

@@ -20,6 +20,7 @@ import dev.ordo.sql.executor.Modifications;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -112,12 +113,20 @@ final class ModificationBinder {
         Modifications.ConflictAction onConflict =
                 insert.onConflict() == null ? null : bindOnConflict(insert.onConflict());
         binder.needsSnapshot |= binder.subqueries.size() != subqueryCount;
-        List<NamedValue> returning = bindReturning(insert.returning(), targetFrom);
+        // Applications test xmax = 0 to tell an insert from the update of ON CONFLICT.
+        Scalar.Slot xmax = binder.createSlot(Types.INT8, "xmax");
+        List<NamedValue> systemColumns = List.of(new NamedValue("xmax", xmax));
+        List<NamedValue> returning = bindReturning(
+                insert.returning(), targetFrom.createScope(new Scope(outerScope, List.of(), systemColumns)));
         Plan plan = binder.planner.plan(prepared.source());
         return createResult(
                 plan,
                 new Modifications.Insert(
-                        plan.operator(), target, SourcePlanner.toArray(prepared.getValues()), onConflict),
+                        plan.operator(),
+                        target,
+                        SourcePlanner.toArray(prepared.getValues()),
+                        onConflict,
+                        xmax.getIndex()),
                 prepared,
                 returning);
     }
@@ -267,7 +276,7 @@ final class ModificationBinder {
                 .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
                         .bindConjuncts(update.where()));
         Map<Integer, Scalar> assignments = bindAssignments(update.assignments(), from.createScope(outerScope));
-        List<NamedValue> returning = bindReturning(update.returning(), from);
+        List<NamedValue> returning = bindReturning(update.returning(), from.createScope(outerScope));
         BoundQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
         Plan plan = binder.planner.plan(prepared.source());
         return createResult(
@@ -283,7 +292,7 @@ final class ModificationBinder {
         Source source = from.source()
                 .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
                         .bindConjuncts(delete.where()));
-        List<NamedValue> returning = bindReturning(delete.returning(), from);
+        List<NamedValue> returning = bindReturning(delete.returning(), from.createScope(outerScope));
         BoundQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
         Plan plan = binder.planner.plan(prepared.source());
         return createResult(plan, new Modifications.Delete(plan.operator(), target), prepared, returning);
@@ -333,10 +342,9 @@ final class ModificationBinder {
     }
 
     /** Binds RETURNING, the last clause that can read the target's columns. */
-    private List<NamedValue> bindReturning(List<SelectItem> items, FromBinder.BoundFrom from) {
+    private List<NamedValue> bindReturning(List<SelectItem> items, Scope scope) {
         int subqueryCount = binder.subqueries.size();
-        List<NamedValue> columns =
-                new ExpressionBinder(binder, from.createScope(outerScope), "RETURNING").bindItems(items);
+        List<NamedValue> columns = new ExpressionBinder(binder, scope, "RETURNING").bindItems(items);
         binder.needsSnapshot |= binder.subqueries.size() != subqueryCount;
         if (binder.referencedSlots.intersects(rows.outputs)) {
             binder.access.checkPrivilege(table, Privilege.SELECT);
@@ -369,8 +377,12 @@ final class ModificationBinder {
     }
 
     private BoundQuery createResult(Plan input, Operator operator, BoundQuery prepared, List<NamedValue> returning) {
+        BitSet outputs = (BitSet) rows.outputs.clone();
+        if (operator instanceof Modifications.Insert insert) {
+            outputs.set(insert.xmaxSlot());
+        }
         return new BoundQuery(
-                new Source.Planned(input.withOperator(operator), prepared.source(), prepared.getValues(), rows.outputs),
+                new Source.Planned(input.withOperator(operator), prepared.source(), prepared.getValues(), outputs),
                 returning);
     }
 }

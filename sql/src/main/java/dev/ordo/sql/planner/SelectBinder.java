@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,7 @@ final class SelectBinder {
     /** The result columns, followed by the other expressions of ORDER BY and DISTINCT ON. */
     private List<NamedValue> targets = new ArrayList<>();
 
+    private final BitSet groupedSetSlots = new BitSet();
     private int columnCount;
     private Source source;
 
@@ -192,6 +194,16 @@ final class SelectBinder {
             (expression instanceof Expression.Row row ? row.fields() : List.of(expression))
                     .forEach(key -> keys.add(bindGroupKey(key)));
         }
+        if (!groupedSetSlots.isEmpty()) {
+            source = SelectBlock.expandSets(
+                    binder,
+                    source,
+                    block.setCalls.stream()
+                            .filter(call -> groupedSetSlots.get(call.slot()))
+                            .toList(),
+                    binder.allocateSlots(1));
+            block.setCalls.removeIf(call -> groupedSetSlots.get(call.slot()));
+        }
         List<Scalar> consumers = Source.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
@@ -207,7 +219,10 @@ final class SelectBinder {
         int index =
                 isInputColumn ? -1 : ResultClauses.findColumn(targets.subList(0, columnCount), expression, "GROUP BY");
         if (index < 0) {
-            Scalar key = createBinder("GROUP BY").bindTyped(expression);
+            Scalar key = block.bindAt(
+                    SelectBlock.Position.GROUP_KEY,
+                    () -> createBinder("GROUP BY").bindTyped(expression));
+            markGroupedSets(key);
             index = NamedValue.getValues(targets).indexOf(key);
             if (index < 0) {
                 return ExpressionBinder.createOrdering(key, false, false).expression();
@@ -220,11 +235,23 @@ final class SelectBinder {
         if (block.windows.readsResult(slots)) {
             throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
         }
-        if (block.setCalls.stream().anyMatch(call -> slots.get(call.slot()))) {
-            throw SqlException.unsupported("a set-returning function in GROUP BY");
-        }
+        markGroupedSets(targets.get(index).value());
         prepareKey(index);
         return targets.get(index).value();
+    }
+
+    /** Marks the set-returning calls that key reads, which have to run before the grouping. */
+    private void markGroupedSets(Scalar key) {
+        BitSet slots = key.getSlots();
+        for (ProjectSet.SetCall call : block.setCalls.reversed()) {
+            if (slots.get(call.slot())) {
+                if (key.isVolatile()) {
+                    throw SqlException.unsupported("a volatile expression of a set-returning function in GROUP BY");
+                }
+                groupedSetSlots.set(call.slot());
+                slots.or(Source.collectSlots(call.arguments()));
+            }
+        }
     }
 
     /** Returns the input slots that may vary within a group. A table's primary key determines its other columns. */

@@ -15,8 +15,9 @@ import java.util.function.Supplier;
 final class SelectBlock {
     /** Where in the SELECT the binder is. */
     enum Position {
-        /** FROM, WHERE or GROUP BY. */
+        /** FROM or WHERE. */
         INPUT,
+        GROUP_KEY,
         HAVING,
         /** The select list, ORDER BY or DISTINCT ON. */
         OUTPUT,
@@ -32,7 +33,7 @@ final class SelectBlock {
         }
 
         boolean allowsSets() {
-            return this == OUTPUT;
+            return this == OUTPUT || this == GROUP_KEY;
         }
 
         boolean isArgument() {

@@ -120,7 +120,9 @@ final class WindowBinder {
                 window.partitionBy().stream()
                         .map(value -> expressions.bindSortKey(new SortKey(value, false, false)))
                         .toList(),
-                window.orderBy().stream().map(expressions::bindSortKey).toList());
+                window.orderBy().stream()
+                        .map(sortKey -> bindOrdering(expressions, sortKey, window))
+                        .toList());
         Source.concatenate(key.partition, key.order).forEach(ordering -> inputExpressions.add(ordering.expression()));
         String name = call.name().name();
         AggregateCall aggregate = isWindowFunction(name) ? null : function.createAggregateCall();
@@ -140,6 +142,21 @@ final class WindowBinder {
                         bindOffset(expressions, frame.mode(), frame.end(), key.order),
                         result.getIndex()));
         return result;
+    }
+
+    /** Orders dates as timestamps where an interval is added to them. */
+    private Ordering bindOrdering(ExpressionBinder expressions, SortKey sortKey, WindowSpecification window) {
+        Ordering ordering = expressions.bindSortKey(sortKey);
+        WindowSpecification.Frame frame = window.frame();
+        boolean hasRangeOffset = frame != null
+                && frame.mode() == FrameMode.RANGE
+                && (frame.start().offset() != null || frame.end().offset() != null);
+        return hasRangeOffset && ordering.expression().getType().isSameAs(Types.DATE)
+                ? new Ordering(
+                        binder.coercions.coerce(ordering.expression(), Types.TIMESTAMP, CastContext.IMPLICIT),
+                        ordering.isDescending(),
+                        ordering.isNullsFirst())
+                : ordering;
     }
 
     private List<Scalar> bindArguments(ExpressionBinder expressions, Expression.FunctionCall call) {

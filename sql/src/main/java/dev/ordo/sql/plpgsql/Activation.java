@@ -6,6 +6,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -73,8 +74,7 @@ final class Activation {
     /** Stores a value of the variable's type, and charges its size to the statement. */
     void setValue(Variable variable, @Nullable Object value) {
         if (variable.type().length() < 0) {
-            execution.chargeMemory(
-                    MemoryAccount.estimateSize(value) - MemoryAccount.estimateSize(values[variable.index()]));
+            execution.chargeMemory(Values.estimateSize(value) - Values.estimateSize(values[variable.index()]));
         }
         values[variable.index()] = value;
     }
@@ -105,7 +105,7 @@ final class Activation {
     }
 
     void addResult(@Nullable Object value) {
-        execution.chargeMemory(MemoryAccount.estimateSize(value));
+        execution.chargeMemory(Values.estimateSize(value));
         results.add(value);
     }
 }

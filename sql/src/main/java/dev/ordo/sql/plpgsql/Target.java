@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.type.GrowingArray;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,8 @@ record Target(
         }
         SqlType type = activation.types.get(variable.index());
         Object current = activation.values[variable.index()];
-        List<@Nullable Object> members = new ArrayList<>(
-                current == null ? Arrays.asList(new Object[type.fields().size()]) : Values.asList(current));
-        activation.execution.chargeWork(members.size());
+        List<@Nullable Object> members =
+                current == null ? Arrays.asList(new Object[type.fields().size()]) : Values.asList(current);
         int index = subscript != null
                 ? findElement(subscript, members, activation)
                 : findField(type, requireNonNull(fieldName));
@@ -54,11 +54,18 @@ record Target(
             throw new SqlException(
                     SqlState.UNDEFINED_COLUMN, "record \"" + variable.name() + "\" has no field \"" + fieldName + "\"");
         }
-        members.set(index, source.convert(Values.getMemberType(type, index), activation.execution));
-        activation.setValue(variable, members);
+        Execution execution = activation.execution;
+        execution.chargeWork(index == members.size() ? 0 : Math.max(index, members.size()));
+        activation.setValue(
+                variable,
+                GrowingArray.withElement(
+                        members,
+                        index,
+                        source.convert(Values.getMemberType(type, index), execution),
+                        execution.getStatementToken()));
     }
 
-    /** Returns the index that subscript selects, and extends elements up to it. */
+    /** Returns the index that subscript selects. */
     private static int findElement(EmbeddedSql subscript, List<@Nullable Object> elements, Activation activation) {
         if (!(subscript.evaluateAs(Types.INT4, activation) instanceof Long position)) {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
@@ -66,10 +73,7 @@ record Target(
         if (position < 1 || (elements.isEmpty() && position > 1)) {
             throw SqlException.unsupported("an array whose lower bound is not 1");
         }
-        Values.checkArrayLength(position);
-        while (elements.size() < position) {
-            elements.add(null);
-        }
+
         return position.intValue() - 1;
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,34 @@ public final class Values {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "array size " + elementCount + " exceeds the maximum " + MAX_ARRAY_LENGTH);
         }
+    }
+
+    /** Returns the sum of {@link #estimateSize} over values. */
+    public static long estimateSizes(@Nullable Object[] values) {
+        long size = 0;
+        for (Object value : values) {
+            size += estimateSize(value);
+        }
+        return size;
+    }
+
+    /** Returns the approximate number of bytes that value occupies. */
+    public static long estimateSize(@Nullable Object value) {
+        return switch (value) {
+            case null -> 4;
+            case Long _ -> 24;
+            case String text -> 48 + text.length();
+            case byte[] bytes -> 24 + bytes.length;
+            case BigDecimal number -> 64 + number.precision() / 2;
+            case Jsonb json -> estimateSize(json.root());
+            case GrowingArray array -> array.getByteCount();
+            case List<?> list -> 40 + estimateSizes(list.toArray());
+            case Map<?, ?> map ->
+                64
+                        + estimateSizes(map.keySet().toArray())
+                        + estimateSizes(map.values().toArray());
+            default -> 40;
+        };
     }
 
     /** Returns the elements of an array value or the fields of a record value. */
