@@ -35,5 +35,11 @@
       <version>3.5.6</version>
       <scope>runtime</scope>
     </dependency>
+    <!-- The PostgreSQL driver's classes carry these annotations, so the compiler needs them. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+    </dependency>
   </dependencies>
 </project>
