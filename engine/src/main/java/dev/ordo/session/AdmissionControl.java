@@ -40,8 +40,11 @@ final class AdmissionControl {
     /** The store's write pressure at which it counts as the target delay. */
     private static final double TARGET_WRITE_PRESSURE = 0.5;
 
-    /** The weight of one interval in the average completion rate. */
-    private static final double RATE_WEIGHT = 0.15;
+    /** The completion rate is averaged over up to this many intervals: several rounds of the pipeline. */
+    private static final int RATE_INTERVAL_COUNT = 20;
+
+    /** Added to every window, so that the sites' shares converge. */
+    private static final int WINDOW_INCREMENT = 16;
 
     private final Store store;
     private final Submitter submitter;
@@ -55,9 +58,15 @@ final class AdmissionControl {
     private long lastRefusalCount;
     private long minApplyDelayNanos = Long.MAX_VALUE;
     private long minLatencyNanos = Long.MAX_VALUE;
-    private long totalLatencyNanos;
+
     private int completedCount;
-    private double completionsPerNano;
+    private final long[] completedCounts = new long[RATE_INTERVAL_COUNT];
+    private final long[] intervalDurations = new long[RATE_INTERVAL_COUNT];
+    private long intervalCount;
+
+    /** The first interval whose completion rate reflects the current overload. */
+    private long firstRateInterval;
+
     private int excessIntervalCount;
     private int steepIntervalCount;
     private double lastDelayNanos;
@@ -98,7 +107,7 @@ final class AdmissionControl {
     void handleAppliedCommit(long latencyNanos) {
         inFlightCount.decrementAndGet();
         completedCount++;
-        totalLatencyNanos += latencyNanos;
+
         minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     }
 
@@ -112,10 +121,10 @@ final class AdmissionControl {
         if (elapsedNanos < INTERVAL_NANOS) {
             return;
         }
-        double rate = (double) completedCount / elapsedNanos;
-        completionsPerNano += RATE_WEIGHT * (rate - completionsPerNano);
+        completedCounts[(int) (intervalCount % RATE_INTERVAL_COUNT)] = completedCount;
+        intervalDurations[(int) (intervalCount++ % RATE_INTERVAL_COUNT)] = elapsedNanos;
         if (completedCount > 0) {
-            adjustWindow(nowNanos, rate);
+            adjustWindow(nowNanos);
         }
         long refusalCount = counters.overloadRefusals.sum();
         if (refusalCount != lastRefusalCount) {
@@ -127,12 +136,12 @@ final class AdmissionControl {
         intervalStartNanos = nowNanos;
         minApplyDelayNanos = Long.MAX_VALUE;
         minLatencyNanos = Long.MAX_VALUE;
-        totalLatencyNanos = 0;
+
         completedCount = 0;
     }
 
     /** Minimums over the interval tell a standing queue from a burst, such as the one after a pause. */
-    private void adjustWindow(long nowNanos, double lastRate) {
+    private void adjustWindow(long nowNanos) {
         baseLatencyNanos = Math.min((double) minLatencyNanos, baseLatencyNanos + BASE_LATENCY_DRIFT_NANOS);
         double applyDelayNanos = minApplyDelayNanos == Long.MAX_VALUE ? 0 : minApplyDelayNanos;
         double delayNanos = Math.max(applyDelayNanos, minLatencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
@@ -141,16 +150,30 @@ final class AdmissionControl {
         if (isQueueStanding(delayNanos) || (isThrottling && delayNanos > TARGET_DELAY_NANOS) || pressureRatio > 1) {
             lastCongestionNanos = nowNanos;
         }
+        if (!isThrottling) {
+            firstRateInterval = Math.max(0, intervalCount - STEEP_INTERVAL_COUNT);
+        }
         if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
             return;
         }
-        double latencyNanos = (double) totalLatencyNanos / completedCount;
+        double latencyNanos = (double) minLatencyNanos;
         double allowedNanos = Math.max(0, latencyNanos - delayNanos) + TARGET_DELAY_NANOS;
         if (pressureRatio > 1) {
             allowedNanos = Math.min(allowedNanos, latencyNanos / pressureRatio);
         }
-        double rate = Math.max(completionsPerNano, (completionsPerNano + lastRate) / 2);
-        window = Math.clamp(MIN_WINDOW + (long) (rate * allowedNanos), MIN_WINDOW, MAX_WINDOW);
+        window = Math.clamp(WINDOW_INCREMENT + (long) (getCompletionsPerNano() * allowedNanos), MIN_WINDOW, MAX_WINDOW);
+    }
+
+    private double getCompletionsPerNano() {
+        long count = 0;
+        long durationNanos = 0;
+        for (long interval = Math.max(firstRateInterval, intervalCount - RATE_INTERVAL_COUNT);
+                interval < intervalCount;
+                interval++) {
+            count += completedCounts[(int) (interval % RATE_INTERVAL_COUNT)];
+            durationNanos += intervalDurations[(int) (interval % RATE_INTERVAL_COUNT)];
+        }
+        return (double) count / durationNanos;
     }
 
     /** The backlog after a pause or a view change shrinks from its first interval on, and is no reason to refuse. */
