@@ -92,6 +92,11 @@ public final class Transaction {
         return recording != null && recording.getWriteCount() > 0;
     }
 
+    /** Returns the number of keys written so far. */
+    public int getWriteCount() {
+        return recording == null ? 0 : recording.getWriteCount();
+    }
+
     /** Returns the total size of the keys and values written so far. */
     public long getWriteBytes() {
         return recording == null ? 0 : recording.getWriteByteCount();
