@@ -62,14 +62,14 @@ final class DiskFaults {
     }
 
     static void corruptLog(FaultInjector faults) throws IOException, InterruptedException {
-        for (Path file : killAndListFiles(faults, "log", "segment-*")) {
+        for (Path file : listFiles(faults, killVictim(faults), "log", "segment-*")) {
             overwriteBytes(faults, file);
         }
     }
 
     /** Each segment loses its end, as on a disk that ignores fsync. */
     static void tearLog(FaultInjector faults) throws IOException, InterruptedException {
-        for (Path file : killAndListFiles(faults, "log", "segment-*")) {
+        for (Path file : listFiles(faults, killVictim(faults), "log", "segment-*")) {
             long length = findUsedLength(file);
             try (var handle = new RandomAccessFile(file.toFile(), "rw")) {
                 handle.setLength(Math.max(0, length - faults.random.nextInt(1, 100_000)));
@@ -77,12 +77,24 @@ final class DiskFaults {
         }
     }
 
+    /** The site may exit when it meets the damage, as documented. A restart must then repair it. */
     static void corruptStore(FaultInjector faults) throws IOException, InterruptedException {
-        for (Path file : killAndListFiles(faults, "store", "*.sst")) {
+        int site = killVictim(faults);
+        for (Path file : listFiles(faults, site, "store", "*.sst")) {
             overwriteBytes(faults, file);
         }
-        faults.repair();
-        Thread.sleep(Duration.ofSeconds(1));
+        faults.start(Set.of(site));
+        int observer = faults.chooseSite(Set.of(site));
+        faults.waitUntil("the rows of site %d match again".formatted(site), () -> {
+            faults.cluster.startSite(site);
+            try {
+                return faults.cluster.getStatus(site).state().equals(SiteStatus.ACTIVE)
+                        && RowVerification.findMismatches(faults.cluster, observer)
+                                .isEmpty();
+            } catch (SQLException exception) {
+                throw new IOException(exception.getMessage(), exception);
+            }
+        });
     }
 
     static void fillDisk(FaultInjector faults) throws IOException, InterruptedException, SQLException {
@@ -122,6 +134,9 @@ final class DiskFaults {
             String state = member.path("state").asText();
             if (member.path("id").asInt() == site && !state.equals(SiteStatus.ACTIVE)) {
                 faults.log("site %d reports site %d as %s".formatted(observer, site, state));
+                if (state.equals("unreachable")) {
+                    faults.reportFailure("the status does not name the failed disk");
+                }
                 return true;
             }
         }
@@ -132,10 +147,14 @@ final class DiskFaults {
         return faults.random.nextBoolean() ? faults.findSequencer() : faults.chooseFollower();
     }
 
-    private static List<Path> killAndListFiles(FaultInjector faults, String directory, String glob)
-            throws IOException, InterruptedException {
+    private static int killVictim(FaultInjector faults) throws IOException, InterruptedException {
         int site = chooseVictim(faults);
         faults.kill(Set.of(site));
+        return site;
+    }
+
+    private static List<Path> listFiles(FaultInjector faults, int site, String directory, String glob)
+            throws IOException {
         var files = new ArrayList<Path>();
         try (var stream =
                 Files.newDirectoryStream(new SiteDisk(faults.cluster, site).dataDirectory.resolve(directory), glob)) {

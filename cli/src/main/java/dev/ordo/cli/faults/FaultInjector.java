@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -32,6 +33,8 @@ final class FaultInjector {
     private final PrintStream output;
     private final Map<Integer, Long> outageStartMicrosBySite = new ConcurrentSkipListMap<>();
     private final Set<Integer> pausedSites = new HashSet<>();
+    private final Set<Integer> stoppedSites = new HashSet<>();
+    private final List<String> failures = new ArrayList<>();
     private String faultName = "";
 
     FaultInjector(LocalCluster cluster, HistoryDirectory history, long seed, PrintStream output) {
@@ -50,6 +53,15 @@ final class FaultInjector {
 
     void log(String message) {
         output.println(HistoryClock.format(HistoryClock.getMicros()) + " " + message);
+    }
+
+    void reportFailure(String description) {
+        log("FAILED: " + description);
+        failures.add(faultName + ": " + description);
+    }
+
+    List<String> getFailures() {
+        return failures;
     }
 
     Set<Integer> getAllSites() {
@@ -104,16 +116,19 @@ final class FaultInjector {
             cluster.killSite(site);
         }
         pausedSites.removeAll(sites);
+        stoppedSites.addAll(sites);
     }
 
     void stop(int site) throws IOException, InterruptedException {
         expectOutage(Set.of(site));
         log("shut down " + site);
         cluster.stopSite(site);
+        stoppedSites.add(site);
     }
 
     void start(Set<Integer> sites) throws IOException {
         log("start " + sites);
+        stoppedSites.removeAll(sites);
         for (int site : sites) {
             cluster.startSite(site);
         }
@@ -148,7 +163,7 @@ final class FaultInjector {
         history.appendFault(new FaultWindow(faultName, Effect.CUT_OFF, sites, startMicros, HistoryClock.getMicros()));
     }
 
-    /** Ends all faults, and returns when each site is active. Throws if a site has exited without a fault. */
+    /** Ends all faults, and returns when each site is active. */
     void repair() throws IOException, InterruptedException {
         log("repair");
         cluster.getNetwork().heal();
@@ -157,9 +172,10 @@ final class FaultInjector {
             cluster.resumeSite(site);
         }
         pausedSites.clear();
-        for (int site : outageStartMicrosBySite.keySet()) {
+        for (int site : stoppedSites) {
             cluster.startSite(site);
         }
+        stoppedSites.clear();
         recordOutages();
         waitUntilActive(getAllSites());
     }
@@ -176,12 +192,18 @@ final class FaultInjector {
         outageStartMicrosBySite.clear();
     }
 
+    /** A site that has exited is reported as a failure and started again, so that the other checks can run. */
     void waitUntilActive(Set<Integer> sites) throws IOException, InterruptedException {
+        var exitedSites = new HashSet<Integer>();
         for (int site : sites) {
             waitUntil("site %d is active".formatted(site), () -> {
                 SiteStatus status = cluster.getStatus(site);
                 if (status.pid() == null) {
-                    throw new IOException("site %d has exited; see its log".formatted(site));
+                    if (!exitedSites.add(site)) {
+                        throw new IOException("site %d keeps exiting; see its log".formatted(site));
+                    }
+                    reportFailure("site %d has exited by itself; see its log".formatted(site));
+                    cluster.startSite(site);
                 }
                 return status.state().equals(SiteStatus.ACTIVE);
             });

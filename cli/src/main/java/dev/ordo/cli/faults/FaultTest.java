@@ -1,6 +1,5 @@
 package dev.ordo.cli.faults;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ordo.bench.ResultChecker;
 import dev.ordo.bench.RunResult;
 import dev.ordo.checker.HistoryAnalysis;
@@ -8,8 +7,6 @@ import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
 import dev.ordo.checker.Recorder;
 import dev.ordo.cli.cluster.LocalCluster;
-import dev.ordo.recovery.VerificationReport;
-import dev.ordo.recovery.VerificationReport.Verdict;
 import dev.ordo.server.config.Setting;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -74,7 +71,9 @@ public final class FaultTest {
         analysis.print(output);
         analysis.getFailedChecks().forEach(check -> failures.add("history check " + check));
         failures.addAll(ResultChecker.check(cluster.getEndpoints(false), List.of(railResult), false, output));
-        verifyRows();
+        List<String> mismatches = RowVerification.findMismatches(cluster, 1);
+        output.println(mismatches.isEmpty() ? "ordo_verify: all sites match" : mismatches);
+        failures.addAll(mismatches);
         return failures;
     }
 
@@ -87,8 +86,7 @@ public final class FaultTest {
                 try {
                     scenario.inject(faults, plan.inFlightCount());
                 } catch (IOException | SQLException exception) {
-                    faults.log("FAILED: " + exception.getMessage());
-                    failures.add(scenario + ": " + exception.getMessage());
+                    faults.reportFailure(String.valueOf(exception.getMessage()));
                 }
                 faults.repair();
                 Thread.sleep(PAUSE_BETWEEN_FAULTS);
@@ -99,22 +97,6 @@ public final class FaultTest {
                                 pauseMeter.takeLongestPauseMillis()));
             }
         }
-    }
-
-    private void verifyRows() throws IOException, SQLException {
-        try (var connection = cluster.getEndpoint(List.of(1)).connect("verify");
-                var statement = connection.createStatement();
-                var row = statement.executeQuery("SELECT ordo_verify()")) {
-            row.next();
-            var report = new ObjectMapper().readValue(row.getString(1), VerificationReport.class);
-            List<String> mismatches = report.sites().stream()
-                    .filter(site -> site.verdict() != Verdict.MATCH)
-                    .map(site -> "ordo_verify: site %d is %s".formatted(site.siteId(), site.verdict()))
-                    .toList();
-            output.printf(
-                    "ordo_verify: %d of %d sites match%n",
-                    report.sites().size() - mismatches.size(), report.sites().size());
-            failures.addAll(mismatches);
-        }
+        failures.addAll(faults.getFailures());
     }
 }
