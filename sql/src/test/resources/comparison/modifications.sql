@@ -153,3 +153,12 @@ UPDATE ticket SET note = 'all'
 UPDATE ticket SET note = 'one' WHERE id = 10
 DELETE FROM ticket
 SET ROLE ordo
+-- Foreign keys on values that are equal but not identical
+CREATE TABLE coded (code char(3) PRIMARY KEY, digest bytea UNIQUE, amount numeric UNIQUE)
+CREATE TABLE coded_child (code char(5) REFERENCES coded, digest bytea REFERENCES coded (digest) ON UPDATE RESTRICT, amount numeric REFERENCES coded (amount) ON DELETE CASCADE)
+INSERT INTO coded VALUES ('a', '\x01', 1.0), ('b', '\x02', 2.0)
+INSERT INTO coded_child VALUES ('a ', '\x01', NULL), (NULL, NULL, 2)
+UPDATE coded SET digest = '\x01' WHERE code = 'a'
+UPDATE coded SET code = 'z' WHERE code = 'a'
+DELETE FROM coded WHERE code = 'b'
+SELECT * FROM coded_child

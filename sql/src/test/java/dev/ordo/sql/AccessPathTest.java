@@ -21,7 +21,8 @@ class AccessPathTest {
         DATABASE.executeScript("""
                 CREATE TABLE customer (id int PRIMARY KEY, email text UNIQUE, name text, score int);
                 CREATE INDEX ON customer (lower(name));
-                CREATE TABLE booking (id int PRIMARY KEY, customer_id int REFERENCES customer, created int, price int);
+                CREATE TABLE booking (id int PRIMARY KEY, customer_id int REFERENCES customer, created int, price int, status text DEFAULT 'open');
+                CREATE INDEX ON booking (status);
                 CREATE INDEX ON booking (customer_id, created DESC);
                 CREATE TABLE seat (trip int, number int, booking_id int, PRIMARY KEY (trip, number));
                 CREATE INDEX ON seat (trip, number) WHERE booking_id IS NULL;
@@ -68,6 +69,11 @@ class AccessPathTest {
             SELECT * FROM customer c WHERE EXISTS (SELECT FROM booking WHERE id = $1 AND customer_id = c.id LIMIT 1); 7
             WITH c AS (SELECT * FROM customer) SELECT * FROM c WHERE id = $1; 7
             SELECT * FROM everything WHERE id = $1; 7
+            SELECT c.*, count(b.id) FROM customer c LEFT JOIN booking b ON b.customer_id = c.id GROUP BY c.id ORDER BY c.id DESC LIMIT $1; 3
+            SELECT DISTINCT c.* FROM customer c JOIN booking b ON b.customer_id = c.id ORDER BY c.id LIMIT $1; 3
+            WITH n AS (SELECT id FROM booking WHERE id > $1 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) UPDATE booking b SET price = 0 FROM n WHERE n.id = b.id; 7
+            SELECT * FROM booking WHERE status = 'open' AND customer_id = $1; 7
+            SELECT * FROM customer c JOIN booking b ON b.customer_id = c.id AND status = 'open' WHERE c.id IN ($1, 9); 7
             UPDATE customer c SET score = b.price FROM booking b WHERE b.customer_id = c.id AND b.id = $1; 7
             UPDATE customer SET score = v FROM unnest($1::int[]) v WHERE id = v; {7,9}
             UPDATE seat SET booking_id = 1 WHERE (trip, number) IN (SELECT trip, number FROM seat WHERE trip = $1 AND booking_id IS NULL LIMIT 2 FOR UPDATE SKIP LOCKED); 1
@@ -96,6 +102,8 @@ class AccessPathTest {
             SELECT count(*) FROM heap x LEFT JOIN (heap y JOIN heap z USING (a)) USING (a)
             SELECT count(*) FROM heap x LEFT JOIN (heap y LEFT JOIN heap z USING (a)) USING (a)
             SELECT count(*) FROM heap x JOIN everything ON id = a
+            DELETE FROM booking x USING booking y WHERE x.id < y.id AND x.price = y.price
+            SELECT count(*) FROM booking x WHERE NOT EXISTS (SELECT FROM booking y WHERE x.id < y.id AND x.price = y.price)
             WITH m AS (SELECT max(a) v FROM heap) SELECT count(*) FROM heap x WHERE a < (SELECT v FROM m WHERE v > x.b)
             WITH RECURSIVE r AS (SELECT 1 n UNION ALL SELECT a + 1 FROM heap JOIN r ON a = n) SELECT count(*) FROM r
             SELECT max(s) FROM (SELECT sum(a) OVER (ORDER BY a) s FROM heap) w

@@ -89,6 +89,9 @@ final class StatementGenerator {
     }
 
     String generateQuery() {
+        if (random.nextInt(4) == 0) {
+            return generateIndexOrderedQuery();
+        }
         String query = generateSelect(List.of(), 3);
         if (random.nextInt(8) == 0) {
             String alias = createAlias();
@@ -96,6 +99,31 @@ final class StatementGenerator {
                     .formatted(query, alias, alias, generateCondition(List.of("w", alias), 1));
         }
         return query;
+    }
+
+    /** Returns a query that selects only its few sort keys, so that an index often has its order. */
+    private String generateIndexOrderedQuery() {
+        List<String> aliases = new ArrayList<>();
+        String from = generateFrom(List.of(), aliases, 1);
+        List<String> columns = new ArrayList<>(List.of("id", "a", "b", "c", "s"));
+        if (random.nextInt(3) > 0) {
+            Collections.shuffle(columns, random);
+        }
+        List<String> keys = columns.stream()
+                .limit(1 + random.nextInt(2))
+                .map(column -> aliases.getFirst() + "." + column)
+                .toList();
+        String list = String.join(", ", keys);
+        String body = " FROM " + from + " WHERE " + generateCondition(List.of(aliases.getFirst()), 0);
+        String commonDirection = generateDirection();
+        return choose(
+                        "SELECT " + list + body,
+                        "SELECT DISTINCT " + list + body,
+                        "SELECT " + list + ", count(*)" + body + " GROUP BY " + list)
+                + keys.stream()
+                        .map(key -> key + (random.nextInt(4) == 0 ? generateDirection() : commonDirection))
+                        .collect(Collectors.joining(", ", " ORDER BY ", ""))
+                + choose("", " LIMIT 4");
     }
 
     /** Returns a query with the columns id, a, b, c and s that may refer to the aliases of outerScope. */
@@ -121,7 +149,7 @@ final class StatementGenerator {
         }
         String body = " FROM " + from + " WHERE " + String.join(" AND ", conditions);
         String alias = choose(aliases);
-        String select = switch (random.nextInt(12)) {
+        String select = switch (random.nextInt(14)) {
             case 0 ->
                 "SELECT count(*) id, %s a, sum(%s.c) b, min(%s) c, max(%s.s) s%s GROUP BY 2%s"
                         .formatted(
@@ -139,6 +167,10 @@ final class StatementGenerator {
             case 3 ->
                 "SELECT %1$s.id, rank() OVER (PARTITION BY %2$s ORDER BY %3$s) a, count(*) OVER (ORDER BY %3$s) b, %1$s.c, %1$s.s%4$s"
                         .formatted(alias, generateColumn(aliases), generateColumn(aliases), body);
+            case 7 ->
+                "SELECT %1$s.id, %1$s.a, count(*) b, min(%2$s) c, max(%1$s.s) s%3$s GROUP BY %4$s"
+                        .formatted(alias, generateColumn(aliases), body, choose("1, 2", "2, 1"));
+            case 8 -> "SELECT DISTINCT %s.*%s".formatted(alias, body);
             case 4, 5, 6 ->
                 "SELECT %s.id, %s a, %s b, %s c, %s.s%s"
                         .formatted(

@@ -1,23 +1,16 @@
 package dev.ordo.sql.executor;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.sql.type.Cast;
-import dev.ordo.sql.type.CastContext;
-import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -32,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A child row needs only the existence of its parent's key, so children of one parent conflict neither with each
  * other nor with updates of the parent. The children of a parent are found and changed by SQL statements. Key values
- * are in the order of the constraint's columns and have the parent's types.
+ * are in the order of the constraint's columns, whose types have the same key encoding in both tables.
  */
 public final class ForeignKeyLink {
     private static final int ACTION_DEPTH = 4;
@@ -57,7 +50,6 @@ public final class ForeignKeyLink {
     private final int[] childColumns;
     private final int[] parentColumns;
     private final List<SqlType> parentTypes;
-    private final List<Cast> casts = new ArrayList<>();
 
     /** For each key of parentIndex, the index of its value. */
     private final int[] valueIndexes;
@@ -83,13 +75,6 @@ public final class ForeignKeyLink {
         this.valueIndexes = parentIndex.getColumnIds().stream()
                 .mapToInt(key.referencedColumnIds()::indexOf)
                 .toArray();
-        for (int i = 0; i < childColumns.length; i++) {
-            SqlType childType = child.columns().get(childColumns[i]).type();
-            casts.add(
-                    KeyCodec.isCompatible(childType, parentTypes.get(i))
-                            ? Cast.IDENTITY
-                            : Casts.resolve(childType, parentTypes.get(i), CastContext.ASSIGNMENT));
-        }
         this.childName =
                 Identifiers.quote(catalog.getSchema(child.schemaOid()).name()) + "." + Identifiers.quote(child.name());
         this.childCondition = " WHERE " + equateColumns(" AND ", i -> "$" + (i + 1));
@@ -174,9 +159,7 @@ public final class ForeignKeyLink {
             }
             return null;
         }
-        for (int i = 0; i < values.length; i++) {
-            values[i] = casts.get(i).apply(requireNonNull(values[i]), execution);
-        }
+
         return values;
     }
 
@@ -194,7 +177,8 @@ public final class ForeignKeyLink {
         }
         // The statement may have changed the child again. Reading it by key avoids a search in the usual case.
         byte[] stored = execution.getTransaction().get(childKey);
-        if ((stored != null && Arrays.equals(values, findReference(childLayout.decodeRow(childKey, stored), execution)))
+        if ((stored != null
+                        && Arrays.deepEquals(values, findReference(childLayout.decodeRow(childKey, stored), execution)))
                 || hasChild(values, execution)) {
             throw createMissingParent(values, execution);
         }

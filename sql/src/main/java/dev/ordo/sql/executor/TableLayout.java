@@ -112,7 +112,7 @@ public final class TableLayout {
 
     static boolean haveDifference(int[] columnIndexes, @Nullable Object[] oldRow, @Nullable Object[] newRow) {
         for (int index : columnIndexes) {
-            if (!Objects.equals(oldRow[index], newRow[index])) {
+            if (!Objects.deepEquals(oldRow[index], newRow[index])) {
                 return true;
             }
         }

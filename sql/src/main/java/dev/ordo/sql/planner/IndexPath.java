@@ -100,9 +100,7 @@ final class IndexPath {
             for (Scalar filter : residual) {
                 Scalar value = findEqualValue(filter, keyIndex, match);
                 if (value != null) {
-                    TypeKind kind = keys.get(keyIndex).type().kind();
-                    boolean isCoarse = match == Match.NULL || kind == TypeKind.BOOLEAN || kind == TypeKind.ENUM;
-                    rowCount *= isCoarse || rowCount < Plan.TABLE_ROW_COUNT / 100 ? 0.3 : 0.002;
+                    rowCount *= estimateSelectivity(keys.get(keyIndex), match, value);
                     rangeCount *= match == Match.ANY_ELEMENT ? 3 : 1;
                     equalities.add(new Equality(match, value));
                     consume(filter);
@@ -111,6 +109,24 @@ final class IndexPath {
             }
         }
         return false;
+    }
+
+    /** Guesses from the kind of key: references to other rows have many distinct values, and labels have few. */
+    private double estimateSelectivity(Index.Key key, Match match, Scalar value) {
+        TypeKind kind = key.type().kind();
+        if (match == Match.NULL || kind == TypeKind.BOOLEAN || kind == TypeKind.ENUM) {
+            return 0.3;
+        }
+        double selectivity = match == Match.VALUE && !SourcePlanner.readsOnly(value, binder.commonTableSlots)
+                ? 0.0004
+                : kind == TypeKind.UUID
+                                || source.table.foreignKeys().stream()
+                                        .anyMatch(foreignKey ->
+                                                foreignKey.columnIds().contains(key.columnId()))
+                        ? 0.001
+                        : kind == TypeKind.INTEGER ? 0.002 : 0.004;
+        // Further keys are probably correlated with the first selective one.
+        return rowCount < Plan.TABLE_ROW_COUNT / 100 ? Math.min(0.4, selectivity * 100) : selectivity;
     }
 
     private @Nullable Scalar findEqualValue(Scalar filter, int keyIndex, Match match) {
@@ -291,7 +307,7 @@ final class IndexPath {
                 output,
                 new TableScan.Mode(isPoint, isReverse, !source.isSkipLocked),
                 residual);
-        double entryCount = rangeCount * (isPoint ? 1 : Math.max(rowCount, 2));
+        double entryCount = rangeCount * (isPoint ? 1 : 1 + rowCount);
         return new Plan(
                 scan,
                 entryCount * Plan.estimateSelectivity(residual),

@@ -77,16 +77,23 @@ final class ResultClauses {
     /** @param claimedKeySlots the key slots of the tables that are read with SKIP LOCKED */
     BoundQuery apply(BoundQuery input, List<Ordering> order, List<Scalar> distinctKeys, BitSet claimedKeySlots) {
         Source source = input.source();
-        boolean isDistinctOn = query.body() instanceof Query.Select select
-                && !select.distinctOn().isEmpty();
-        if (!distinctKeys.isEmpty() && !isDistinctOn) {
+        // Duplicates are removed last where the order selects among them, or where an index lets the query stop early.
+        boolean isDistinctLast = !distinctKeys.isEmpty()
+                && !order.isEmpty()
+                && ((query.body() instanceof Query.Select select
+                                && !select.distinctOn().isEmpty())
+                        || (query.limit() != null
+                                && binder.planner
+                                        .plan(source, new Request(List.of(), order, true, 1))
+                                        .isOrdered()));
+        if (!distinctKeys.isEmpty() && !isDistinctLast) {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!order.isEmpty()) {
             BitSet keptSlots = Source.unite(
                     Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
             boolean isBounded =
-                    !isDistinctOn && claimedKeySlots.isEmpty() && !limit.isVolatile() && !offset.isVolatile();
+                    !isDistinctLast && claimedKeySlots.isEmpty() && !limit.isVolatile() && !offset.isVolatile();
             source = new Source.Sorted(
                     source,
                     order,
@@ -95,7 +102,7 @@ final class ResultClauses {
                     isBounded ? offset : Sort.UNBOUNDED,
                     query.limit() != null);
         }
-        if (isDistinctOn) {
+        if (isDistinctLast) {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!claimedKeySlots.isEmpty()) {

@@ -27,6 +27,9 @@ final class SourcePlanner {
     /** Above this many lookups, groups are computed once instead of for each lookup. */
     private static final double MAX_REGROUPING_COUNT = 64;
 
+    /** A lookup that costs more, such as an open range, reads a share of the table: repeating it is quadratic. */
+    private static final double MAX_LOOKUP_COST = Plan.TABLE_ROW_COUNT / 100;
+
     private static final int STEPS_PER_PLAN = 20;
 
     private static final int MAX_SUBSTITUTION_GROWTH = 16;
@@ -104,7 +107,8 @@ final class SourcePlanner {
         }
         Plan build = plan(source, Request.ALL_ROWS.withFilters(local));
         boolean isRegrouping = hasGrouping(source) && request.openCount() > MAX_REGROUPING_COUNT;
-        if (direct.cost() < build.cost() / 2 && !isRegrouping) {
+        boolean isIndexed = direct.cost() < build.cost() && (keys.isEmpty() || direct.cost() <= MAX_LOOKUP_COST);
+        if (isIndexed && !isRegrouping) {
             return direct;
         }
         BitSet outerSlots = Source.unite(source.dependencies, Source.collectSlots(Source.concatenate(local, keys)));
@@ -272,19 +276,41 @@ final class SourcePlanner {
         if (extrema != null) {
             return extrema.filter(request.filters());
         }
-        Plan input = plan(grouping.input, request.withoutOrder().withFilters(pushed));
+        Plan hashed = createAggregate(
+                grouping, plan(grouping.input, request.withoutOrder().withFilters(pushed)), false, false);
+        boolean isOrderedByKeys = !request.order().isEmpty()
+                && request.order().stream().allMatch(key -> grouping.keys.contains(key.expression()));
+        List<Ordering> order = new ArrayList<>(isOrderedByKeys ? request.order() : List.of());
+        for (Scalar key : grouping.keys) {
+            if (order.stream().noneMatch(ordering -> ordering.expression().equals(key))) {
+                order.add(new Ordering(key, false, false));
+            }
+        }
+        Plan ordered = order.isEmpty()
+                ? null
+                : plan(
+                        grouping.input,
+                        new Request(pushed, order, isOrderedByKeys && request.isLimited(), request.openCount()));
+        return (ordered != null && ordered.isOrdered()
+                        ? request.chooseCheaper(createAggregate(grouping, ordered, true, isOrderedByKeys), hashed)
+                        : hashed)
+                .filter(remaining);
+    }
+
+    private Plan createAggregate(
+            Source.Grouping grouping, Plan input, boolean isInputOrdered, boolean isResultOrdered) {
         Operator aggregate = new Aggregate(
                 input.operator(),
                 toArray(grouping.keys),
                 grouping.groupSlots.stream().toArray(),
-                grouping.calls);
+                grouping.calls,
+                isInputOrdered ? binder.getReferencedOutputs(grouping.input) : null);
         return new Plan(
-                        aggregate,
-                        input.rowCount() / 4,
-                        input.cost() + input.rowCount(),
-                        false,
-                        grouping.keys.isEmpty())
-                .filter(remaining);
+                aggregate,
+                input.rowCount() / 4,
+                input.cost() + input.rowCount(),
+                isResultOrdered,
+                grouping.keys.isEmpty());
     }
 
     /** Plans a query of only min and max as one index probe for each, or returns null. */
@@ -310,7 +336,7 @@ final class SourcePlanner {
             }
             Operator firstRow =
                     new Operators.Limit(input.operator(), new Scalar.Constant(Types.INT8, 1L), Sort.UNBOUNDED);
-            Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call));
+            Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call), null);
             operator = operator == null
                     ? aggregate
                     : new NestedLoop(NestedLoop.Kind.INNER, operator, aggregate, new int[0]);
