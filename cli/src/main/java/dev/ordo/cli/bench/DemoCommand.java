@@ -82,7 +82,8 @@ public final class DemoCommand implements Callable<Integer> {
                 "status page: http://127.0.0.1:%d/%n", cluster.getLayout().getAdminPort(1));
 
         printStep("Loading the rail data");
-        double scale = Math.clamp(0.5 * updateRate / FULL_UPDATE_RATE, 0.015, 1);
+        // Enough seats that under 10% of the sales meet a sold one.
+        double scale = 0.01 + updateRate / 16_000.0;
         new Loader(cluster.getEndpoint(List.of(1)), Math.clamp(coreCount, 2, 16), System.out)
                 .load(DataSet.ofScale(scale, 0));
 
