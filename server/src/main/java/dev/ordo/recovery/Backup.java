@@ -2,12 +2,12 @@ package dev.ordo.recovery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.session.Engine;
 import dev.ordo.storage.RocksStore;
-import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,6 +19,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /**
  * A directory with the whole state at one seqno: a checkpoint in {@code store}, and {@code backup.json}, which lists its
@@ -52,8 +57,8 @@ public final class Backup {
         this.manifest = manifest;
     }
 
-    /** Creates and verifies a backup in the new {@code directory}. Leaves nothing behind if that fails. */
-    static Backup create(Path directory, StoreCreator creator) throws IOException {
+    /** Creates a backup in the new {@code directory}, and verifies it on {@code threadCount} threads. Leaves nothing behind if that fails. */
+    static Backup create(Path directory, int threadCount, StoreCreator creator) throws IOException {
         PrivateFiles.createDirectories(directory.toAbsolutePath().resolveSibling("."));
         try {
             Files.createDirectory(directory);
@@ -71,7 +76,7 @@ public final class Backup {
                             StoreFiles.readSeqno(store),
                             Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
                             CheckpointFile.describeDirectory(store)));
-            backup.verifyFiles();
+            backup.verifyFiles(threadCount);
             Path manifestFile = directory.resolve(MANIFEST_FILE);
             Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(backup.manifest));
             syncFile(manifestFile);
@@ -97,7 +102,7 @@ public final class Backup {
                     .formatted(manifestFile, content.path("formatVersion"), FORMAT_VERSION));
         }
         Backup backup = new Backup(directory, JSON.treeToValue(content, Manifest.class));
-        backup.verifyFiles();
+        backup.verifyFiles(Runtime.getRuntime().availableProcessors());
         return backup;
     }
 
@@ -140,18 +145,24 @@ public final class Backup {
         StateFile.syncDirectory(storeDirectory);
     }
 
-    private void verifyFiles() throws IOException {
-        try {
-            for (CheckpointFile file : manifest.files()) {
-                file.verifyCopy(getPath(file));
+    private void verifyFiles(int threadCount) throws IOException {
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            List<Future<CheckpointFile>> checks = manifest.files().stream()
+                    .map(file -> executor.submit(() -> {
+                        file.verifyCopy(getPath(file));
+                        return file;
+                    }))
+                    .toList();
+            for (Future<CheckpointFile> check : checks) {
+                Uninterruptibles.getUninterruptibly(check);
             }
             long seqno = StoreFiles.readSeqno(directory.resolve(STORE_DIRECTORY));
             if (seqno != manifest.seqno()) {
                 throw new IOException("the backup in directory=%s has seqno=%d, but its manifest has seqno=%d"
                         .formatted(directory, seqno, manifest.seqno()));
             }
-        } catch (StorageException e) {
-            throw new IOException(e.getMessage(), e);
+        } catch (ExecutionException e) {
+            throw new IOException(Objects.requireNonNull(e.getCause()).getMessage(), e);
         }
     }
 

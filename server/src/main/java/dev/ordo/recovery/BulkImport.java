@@ -73,7 +73,7 @@ public final class BulkImport {
             Path directory, ScramVerifier password, String schema, List<Source> sources, Consumer<String> progress)
             throws IOException {
         List<Copy> copies = sources.stream().map(BulkImport::parseCopy).toList();
-        return Backup.create(directory, storeDirectory -> {
+        return Backup.create(directory, Runtime.getRuntime().availableProcessors(), storeDirectory -> {
             BulkImport bulkImport = new BulkImport(storeDirectory, progress);
             bulkImport.createSchema(password, schema);
             for (int index = 0; index < sources.size(); index++) {

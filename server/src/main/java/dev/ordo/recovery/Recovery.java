@@ -171,7 +171,8 @@ public final class Recovery implements AutoCloseable {
                 .getFile()
                 .resolveSibling(configuration.get(Setting.BACKUP_DIRECTORY))
                 .resolve(name);
-        return Backup.create(directory, store::createCheckpoint).getSummary();
+        // One thread, because the site keeps serving.
+        return Backup.create(directory, 1, store::createCheckpoint).getSummary();
     }
 
     /** Returns the seqno of {@code command}, once this site has applied it. */

@@ -25,7 +25,7 @@ class BackupTest {
         backupDirectory = directory.resolve("backups").resolve("first");
         try (RocksStore store = TestStores.createStore(directory.resolve("store"))) {
             expectedChecksum = TestStores.computeChecksum(store);
-            Backup.create(backupDirectory, store::createCheckpoint);
+            Backup.create(backupDirectory, 2, store::createCheckpoint);
             TestStores.writeEntry(store, TestStores.ENTRY_COUNT + 1);
         }
     }
@@ -72,10 +72,11 @@ class BackupTest {
         Backup.StoreCreator failingCreator = _ -> {
             throw new IOException("disk full");
         };
-        assertThatThrownBy(() -> Backup.create(backupDirectory, failingCreator)).hasMessageContaining("already exists");
+        assertThatThrownBy(() -> Backup.create(backupDirectory, 2, failingCreator))
+                .hasMessageContaining("already exists");
         assertThat(Backup.openVerified(backupDirectory).getSummary().seqno()).isEqualTo(TestStores.ENTRY_COUNT);
         Path second = backupDirectory.resolveSibling("second");
-        assertThatThrownBy(() -> Backup.create(second, failingCreator)).hasMessage("disk full");
+        assertThatThrownBy(() -> Backup.create(second, 2, failingCreator)).hasMessage("disk full");
         assertThat(second).doesNotExist();
     }
 }

@@ -7,14 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.DataBlockIndexType;
-import org.rocksdb.HyperClockCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
@@ -69,13 +66,15 @@ final class RocksResources implements AutoCloseable {
     }
 
     ColumnFamilyOptions createRowOptions(StoreOptions options) {
-        BlockBasedTableConfig table = new BlockBasedTableConfig()
-                .setBlockCache(register(new HyperClockCache(options.blockCacheBytes(), 0, -1, false)))
-                .setBlockSize(4096)
-                .setFilterPolicy(register(new BloomFilter(10)))
-                .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
-        return register(new ColumnFamilyOptions())
-                .setTableFormatConfig(table)
+        // The Java API has no setters for these two cache policies, so they are given as text. New files enter the
+        // block cache as they are written and deleted ones leave it, so a compaction causes no burst of misses.
+        Properties properties = new Properties();
+        properties.setProperty("uncache_aggressiveness", "1000");
+        properties.setProperty(
+                "block_based_table_factory",
+                "{block_cache=" + options.blockCacheBytes() + ";prepopulate_block_cache=kFlushAndCompaction;"
+                        + "block_size=4096;filter_policy=bloomfilter:10;data_block_index_type=kDataBlockBinaryAndHash}");
+        return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(64 * MIB)
                 .setMaxWriteBufferNumber(4)

@@ -1,6 +1,7 @@
 package dev.ordo.storage;
 
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -94,6 +95,11 @@ public final class RocksStore implements Store {
         return Math.max(
                 writeBehind.getCompactionPressure(),
                 RocksDatabase.interpolate(writeBehind.getSealedBytes(), limitBytes / 2, limitBytes));
+    }
+
+    /** Returns why rows cannot reach the disk at present. The store stays readable, and resumes by itself. */
+    public Optional<String> getWriteFailure() {
+        return Optional.ofNullable(writeBehind.getDiskFullMessage());
     }
 
     /** Returns the least seqno that a checkpoint would have now. It trails the published one by a generation or two. */

@@ -1,6 +1,7 @@
 package dev.ordo.storage;
 
 import com.google.common.base.Throwables;
+import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -16,9 +17,17 @@ public final class StorageException extends RuntimeException {
 
     /** Returns whether the stored data is damaged, so that opening the same files again cannot help. */
     public boolean isCorruption() {
+        return hasCause(status -> status.getCode() == Status.Code.Corruption);
+    }
+
+    boolean isDiskFull() {
+        return hasCause(status -> status.getSubCode() == Status.SubCode.NoSpace);
+    }
+
+    private boolean hasCause(Predicate<Status> condition) {
         return Throwables.getCausalChain(this).stream()
                 .anyMatch(cause -> cause instanceof RocksDBException failure
                         && failure.getStatus() != null
-                        && failure.getStatus().getCode() == Status.Code.Corruption);
+                        && condition.test(failure.getStatus()));
     }
 }

@@ -31,6 +31,7 @@ final class WriteBehind implements Runnable {
     private volatile double compactionPressure;
     private volatile boolean stopping;
     private volatile @Nullable Throwable failure;
+    private volatile @Nullable String diskFullMessage;
     private long lastFlushNanos = System.nanoTime();
 
     WriteBehind(BaseSnapshot.Context context, StoreOptions options, LayerReclaimer reclaimer, long initialSeqno) {
@@ -81,7 +82,12 @@ final class WriteBehind implements Runnable {
     }
 
     double getCompactionPressure() {
-        return compactionPressure;
+        return diskFullMessage == null ? compactionPressure : 1;
+    }
+
+    @Nullable
+    String getDiskFullMessage() {
+        return diskFullMessage;
     }
 
     void checkHealthy() {
@@ -107,8 +113,7 @@ final class WriteBehind implements Runnable {
     public void run() {
         try {
             while (!stopping) {
-                writeDurableGenerations();
-                maintain();
+                writeUnlessDiskFull();
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();
@@ -127,6 +132,24 @@ final class WriteBehind implements Runnable {
             LockSupport.parkNanos(CLOSING_POLL_NANOS);
         }
         context.database().close();
+    }
+
+    /** On a full disk RocksDB rejects whole batches, and resumes by itself once there is space. */
+    private void writeUnlessDiskFull() {
+        try {
+            writeDurableGenerations();
+            maintain();
+            diskFullMessage = null;
+        } catch (StorageException e) {
+            if (!e.isDiskFull()) {
+                throw e;
+            }
+            if (diskFullMessage == null) {
+                LOG.error("The store waits for disk space: {}", e.getMessage());
+            }
+            diskFullMessage = e.getMessage();
+            reclaimer.reclaim();
+        }
     }
 
     private void writeDurableGenerations() {

@@ -3,38 +3,56 @@ package dev.ordo.storage;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 
 /**
- * Times the writer and single-threaded reads on data shaped like the rail workload at scale 1. Run it with an empty
- * directory as its argument; docs/storage.md has the command.
+ * Times the writer at full speed, and then reads beside a writer at the peak's rate, on data shaped like the rail
+ * workload at scale 1. Its argument is an empty directory; docs/storage.md has the command.
  */
 final class StoreBenchmark {
     private static final int TRIP_COUNT = 10_000;
     private static final int SEATS_PER_TRIP = 500;
-    private static final int CUSTOMER_COUNT = 1_000_000;
+    private static final int CUSTOMER_COUNT = 500_000;
     private static final int VEHICLE_COUNT = 50_000;
-    private static final int TRANSACTIONS_PER_ENTRY = 10;
+    private static final int TRANSACTIONS_PER_ENTRY = 20;
+    private static final int READ_SECONDS = 30;
+
+    private interface Read {
+        void run(Snapshot snapshot, ReadMode mode);
+    }
+
+    private record NamedRead(String name, Read read) {}
 
     private final RocksStore store;
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom writerRandom = new SplittableRandom(1);
     private long seqno;
     private long bookingCount;
+    private long writtenRowCount;
+    private long writerNanos;
 
     private StoreBenchmark(RocksStore store) {
         this.store = store;
     }
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
         try (RocksStore store = RocksStore.open(Path.of(arguments[0]), StoreOptions.createDefault(2L << 30))) {
             store.advanceDurableLogSeqno(Long.MAX_VALUE);
-            new StoreBenchmark(store).runAll();
+            StoreBenchmark benchmark = new StoreBenchmark(store);
+            benchmark.loadSeats();
+            benchmark.runWriter("full speed", 100_000, 0);
+            long readableBookingCount = benchmark.bookingCount;
+            Thread writer = Thread.ofPlatform()
+                    .start(() -> benchmark.runWriter("20,000 transactions/s", 1000 * (READ_SECONDS + 10), 1_000_000));
+            benchmark.runReads(readableBookingCount, 10, false);
+            benchmark.runReads(readableBookingCount, READ_SECONDS, true);
+            writer.join();
         }
     }
 
-    private void runAll() {
+    private void loadSeats() {
         StoreWriter writer = store.getWriter();
         for (int trip = 0; trip < TRIP_COUNT; trip++) {
             writer.beginEntry(++seqno);
@@ -43,103 +61,111 @@ final class StoreBenchmark {
             }
             writer.publish();
         }
-        for (int round = 0; round < 2; round++) {
-            measureWriter(2_000_000);
-        }
-        // Publishes until RocksDB has everything, so that the reads meet it and not the overlay.
-        for (long written = seqno; store.getCheckpointSeqno() < written; LockSupport.parkNanos(1_000_000)) {
-            writer.beginEntry(++seqno);
-            writer.publish();
-        }
-        for (int round = 0; round < 3; round++) {
-            measureRead("snapshot only", 5_000_000, () -> readRows(null, null));
-            measureRead("get, 300 hot rows", 3_000_000, () -> readRow(createKey(1, random.nextInt(300), 1)));
-            measureRead("get, any seat", 300_000, () -> readRow(createSeatKey()));
-            measureRead("get, any booking", 300_000, () -> readRow(createKey(2, 0, random.nextLong(bookingCount))));
-            measureRead("get, absent key", 300_000, () -> readRow(createKey(2, 1, random.nextLong(bookingCount))));
-            measureRead("scan, 3 index entries", 200_000, () -> {
-                int customer = random.nextInt(CUSTOMER_COUNT);
-                return readRows(createKey(3, customer, 0), createKey(3, customer + 1, 0));
-            });
-            measureRead("scan, 50 seats", 100_000, () -> {
-                int trip = random.nextInt(TRIP_COUNT);
-                int seat = random.nextInt(SEATS_PER_TRIP - 50);
-                return readRows(createKey(1, trip, seat), createKey(1, trip, seat + 50));
-            });
-        }
     }
 
-    /** Writes sales and vehicle moves as fast as the write pressure permits. */
-    private void measureWriter(int transactionCount) {
-        StoreWriter writer = store.getWriter();
-        byte[][] rows = new byte[TRANSACTIONS_PER_ENTRY * 6][];
-        long rowCount = 0;
-        long writerNanos = 0;
+    private void runWriter(String name, int entryCount, long entryIntervalNanos) {
+        writtenRowCount = 0;
+        writerNanos = 0;
         long startNanos = System.nanoTime();
-        for (int entry = 0; entry < transactionCount / TRANSACTIONS_PER_ENTRY; entry++) {
-            int length = 0;
-            for (int transaction = 0; transaction < TRANSACTIONS_PER_ENTRY; transaction++) {
-                boolean isSale = random.nextInt(10) < 7;
-                rows[length++] = isSale ? createSeatKey() : createKey(4, 0, random.nextInt(VEHICLE_COUNT));
-                rows[length++] = createValue(16);
-                if (isSale) {
-                    rows[length++] = createKey(2, 0, bookingCount);
-                    rows[length++] = createValue(230);
-                    rows[length++] = createKey(3, random.nextInt(CUSTOMER_COUNT), bookingCount++);
-                    rows[length++] = new byte[0];
-                }
-            }
+        for (int entry = 0; entry < entryCount; entry++) {
+            LockSupport.parkNanos(startNanos + entry * entryIntervalNanos - System.nanoTime());
             while (store.getWritePressure() > 0) {
                 LockSupport.parkNanos(1_000_000);
-                writer.publish();
+                store.getWriter().publish();
             }
-            long entryStartNanos = System.nanoTime();
-            writer.beginEntry(++seqno);
-            for (int index = 0; index < length; index += 2) {
-                writer.put(rows[index], rows[index + 1]);
-            }
-            writer.publish();
-            writerNanos += System.nanoTime() - entryStartNanos;
-            rowCount += length / 2;
+            writeEntry();
         }
         System.out.printf(
-                "writer: %d ns/row on its thread, %.0f rows/s sustained%n",
-                writerNanos / rowCount, rowCount * 1e9 / (double) (System.nanoTime() - startNanos));
+                "writer at %s: %d ns/row on its thread, %.0f rows/s%n",
+                name, writerNanos / writtenRowCount, writtenRowCount * 1e9 / (double) (System.nanoTime() - startNanos));
     }
 
-    private void measureRead(String name, int count, LongSupplier read) {
-        long byteCount = 0;
+    /** Writes sales and vehicle moves. */
+    private void writeEntry() {
+        byte[][] rows = new byte[TRANSACTIONS_PER_ENTRY * 6][];
+        int length = 0;
+        for (int transaction = 0; transaction < TRANSACTIONS_PER_ENTRY; transaction++) {
+            boolean isSale = writerRandom.nextInt(10) < 7;
+            rows[length++] =
+                    isSale ? createSeatKey(writerRandom) : createKey(4, 0, writerRandom.nextInt(VEHICLE_COUNT));
+            rows[length++] = createValue(16);
+            if (isSale) {
+                rows[length++] = createKey(2, 0, bookingCount);
+                rows[length++] = createValue(230);
+                rows[length++] = createKey(3, writerRandom.nextInt(CUSTOMER_COUNT), bookingCount++);
+                rows[length++] = new byte[0];
+            }
+        }
+        StoreWriter writer = store.getWriter();
         long startNanos = System.nanoTime();
-        for (int index = 0; index < count; index++) {
-            byteCount += read.getAsLong();
+        writer.beginEntry(++seqno);
+        for (int index = 0; index < length; index += 2) {
+            writer.put(rows[index], rows[index + 1]);
         }
-        System.out.printf(
-                "%s: %d ns, %d value bytes%n", name, (System.nanoTime() - startNanos) / count, byteCount / count);
+        writer.publish();
+        writerNanos += System.nanoTime() - startNanos;
+        writtenRowCount += length / 2;
     }
 
-    private long readRow(byte[] key) {
-        try (Snapshot snapshot = store.acquireSnapshot()) {
-            VersionedValue row = snapshot.get(key, ReadMode.BLOCKING);
-            return row == null ? 0 : row.value().length;
-        }
-    }
-
-    private long readRows(byte[] from, byte[] to) {
-        long byteCount = 0;
-        try (Snapshot snapshot = store.acquireSnapshot()) {
-            if (from == null) {
-                return 0;
-            }
-            try (Cursor cursor = snapshot.scan(from, to, false, ReadMode.BLOCKING)) {
-                while (cursor.next()) {
-                    byteCount += cursor.getValue().length;
+    /** Runs the kinds of read in turn, each without blocking first, as a site does. */
+    private void runReads(long readableBookingCount, int seconds, boolean isReported) {
+        SplittableRandom random = new SplittableRandom(seconds);
+        long[] draw = new long[1];
+        List<NamedRead> reads = List.of(
+                new NamedRead(
+                        "get, 300 hot rows", (state, mode) -> state.get(createKey(1, (int) (draw[0] % 300), 1), mode)),
+                new NamedRead(
+                        "get, any seat",
+                        (state, mode) -> state.get(createSeatKey(new SplittableRandom(draw[0])), mode)),
+                new NamedRead(
+                        "get, any booking",
+                        (state, mode) -> state.get(createKey(2, 0, draw[0] % readableBookingCount), mode)),
+                new NamedRead("get, absent key", (state, mode) -> state.get(createKey(2, 1, draw[0]), mode)),
+                new NamedRead("scan, 3 index entries", (state, mode) -> {
+                    int customer = (int) (draw[0] % CUSTOMER_COUNT);
+                    scanRows(state, createKey(3, customer, 0), createKey(3, customer + 1, 0), mode);
+                }),
+                new NamedRead("scan, 50 seats", (state, mode) -> {
+                    int trip = (int) (draw[0] % TRIP_COUNT);
+                    long seat = draw[0] / TRIP_COUNT % (SEATS_PER_TRIP - 50);
+                    scanRows(state, createKey(1, trip, seat), createKey(1, trip, seat + 50), mode);
+                }));
+        long[] nanos = new long[reads.size()];
+        long[] wouldBlockCounts = new long[reads.size()];
+        long roundCount = 0;
+        for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+                System.nanoTime() < endNanos;
+                roundCount++) {
+            for (int index = 0; index < reads.size(); index++) {
+                draw[0] = random.nextLong(Long.MAX_VALUE);
+                long startNanos = System.nanoTime();
+                try (Snapshot snapshot = store.acquireSnapshot()) {
+                    try {
+                        reads.get(index).read().run(snapshot, ReadMode.NON_BLOCKING);
+                    } catch (WouldBlockException _) {
+                        wouldBlockCounts[index]++;
+                        reads.get(index).read().run(snapshot, ReadMode.BLOCKING);
+                    }
                 }
+                nanos[index] += System.nanoTime() - startNanos;
             }
         }
-        return byteCount;
+        for (int index = 0; isReported && index < reads.size(); index++) {
+            System.out.printf(
+                    "%s: %d ns, %.1f%% would block%n",
+                    reads.get(index).name(), nanos[index] / roundCount, 100.0 * wouldBlockCounts[index] / roundCount);
+        }
     }
 
-    private byte[] createSeatKey() {
+    private static void scanRows(Snapshot snapshot, byte[] from, byte[] to, ReadMode mode) {
+        try (Cursor cursor = snapshot.scan(from, to, false, mode)) {
+            while (cursor.next()) {
+                cursor.getValue();
+            }
+        }
+    }
+
+    private static byte[] createSeatKey(SplittableRandom random) {
         return createKey(1, random.nextInt(TRIP_COUNT), random.nextInt(SEATS_PER_TRIP));
     }
 
@@ -154,7 +180,7 @@ final class StoreBenchmark {
     /** Returns a value that compresses to about half. */
     private byte[] createValue(int length) {
         byte[] half = new byte[length / 2];
-        random.nextBytes(half);
+        writerRandom.nextBytes(half);
         return Arrays.copyOf(half, length);
     }
 }
