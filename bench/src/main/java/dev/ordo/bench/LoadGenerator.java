@@ -100,10 +100,18 @@ public final class LoadGenerator {
             int updateConnectionCount = settings.updateConnectionCount() > 0
                     ? settings.updateConnectionCount()
                     : sizePool(updateRate * Math.max(1, settings.burst().factor()), UPDATE_POOL_SECONDS);
+            double separateSaleRate = updateRate * settings.workload().getSeparateSalePercent() / 100;
             addPool(
                     run,
                     client,
-                    updateRate,
+                    separateSaleRate,
+                    settings.burst(),
+                    updateConnectionCount,
+                    () -> new UpdateRequests(run, client)::createInventorySale);
+            addPool(
+                    run,
+                    client,
+                    updateRate - separateSaleRate,
                     settings.burst(),
                     updateConnectionCount,
                     () -> new UpdateRequests(run, client)::createRequest);

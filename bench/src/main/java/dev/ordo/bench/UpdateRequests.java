@@ -56,7 +56,7 @@ final class UpdateRequests {
                 RequestType.SELL_SEAT, bookingId, () -> {}, connection -> sellSeat(connection, seat, bookingId));
     }
 
-    private Request createInventorySale() {
+    Request createInventorySale() {
         var booking = new InventoryBooking(client.allocateBookingId(), run.keys.drawInventoryId());
         return createSale(
                 RequestType.SELL_INVENTORY, booking.bookingId(), () -> movableBooking = booking, connection -> {

@@ -12,6 +12,15 @@ public enum Workload {
     CLIENT_RMW,
     FIRST_FREE;
 
+    /**
+     * Returns the share of updates that are inventory sales on connections of their own. Those of client-rmw retry
+     * until their deadline, and would otherwise occupy the connections of every other type.
+     */
+    int getSeparateSalePercent() {
+        return this == CLIENT_RMW ? 20 : 0;
+    }
+
+    /** Draws among the updates that share connections. */
     RequestType drawUpdateType(RandomGenerator random) {
         if (this == STORM) {
             return RequestType.SELL_INVENTORY;
@@ -19,11 +28,11 @@ public enum Workload {
         if (this == REBOOK) {
             return RequestType.REBOOK;
         }
-        int percentile = random.nextInt(100);
-        if (percentile < 70) {
-            return percentile < 50 ? RequestType.SELL_SEAT : RequestType.SELL_INVENTORY;
+        int percentile = random.nextInt(100 - getSeparateSalePercent());
+        if (percentile < 75) {
+            return percentile < 50 ? RequestType.SELL_SEAT : RequestType.MOVE_VEHICLE;
         }
-        return percentile < 75 ? RequestType.HOLD_SEAT : RequestType.MOVE_VEHICLE;
+        return percentile < 80 ? RequestType.HOLD_SEAT : RequestType.SELL_INVENTORY;
     }
 
     static RequestType drawReadType(RandomGenerator random) {

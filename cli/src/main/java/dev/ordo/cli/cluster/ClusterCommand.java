@@ -1,6 +1,7 @@
 package dev.ordo.cli.cluster;
 
 import com.google.common.base.Splitter;
+import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,13 +52,24 @@ public final class ClusterCommand {
         @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of ordo.conf, for all sites.")
         Map<String, String> settings = new HashMap<>();
 
+        @Option(
+                names = "--restore",
+                paramLabel = "BACKUP",
+                description = "Starts from a backup on the same file system. ORDO_PASSWORD must be its password.")
+        @Nullable
+        Path backupDirectory;
+
         LocalCluster create(Path directory) throws IOException {
+            if (backupDirectory != null && System.getenv("ORDO_PASSWORD") == null) {
+                throw new IllegalArgumentException("--restore needs the backup's password in ORDO_PASSWORD");
+            }
             DelayMatrix matrix = readMatrix(Objects.requireNonNullElse(siteCount, ClusterLayout.DEFAULT_SITE_COUNT));
             var layout =
                     ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix);
             String password =
                     Objects.requireNonNullElseGet(System.getenv("ORDO_PASSWORD"), PrivateFiles::generatePassword);
-            return LocalCluster.create(directory, layout, password, settings);
+            Backup backup = backupDirectory == null ? null : Backup.openVerified(backupDirectory);
+            return LocalCluster.create(directory, layout, password, settings, backup);
         }
 
         /** A resumed cluster accepts the options that created it, and no others. */
@@ -69,6 +81,9 @@ public final class ClusterCommand {
                 throw new IllegalArgumentException(
                         "--sites, --base-port or --wan differs from the existing cluster (%d sites, base port %d); omit it, or choose another --data-dir"
                                 .formatted(layout.countSites(), layout.basePort()));
+            }
+            if (backupDirectory != null) {
+                throw new IllegalArgumentException("--restore applies to a new cluster; choose another --data-dir");
             }
             if (!settings.isEmpty()) {
                 throw new IllegalArgumentException("--set applies to a new cluster; edit site-*/ordo.conf of this one");

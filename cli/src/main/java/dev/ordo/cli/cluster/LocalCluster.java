@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import dev.ordo.bench.Endpoint;
+import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.server.config.Setting;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, starts, disturbs and stops the cluster in one directory. Sites are numbered from 1. */
 public final class LocalCluster {
@@ -64,6 +66,17 @@ public final class LocalCluster {
     /** Writes a new cluster's files, without starting it. {@code settings} are keys and values of {@code ordo.conf}. */
     public static LocalCluster create(
             Path directory, ClusterLayout layout, String password, Map<String, String> settings) throws IOException {
+        return create(directory, layout, password, settings, null);
+    }
+
+    /** As above; with a {@code backup} on the same file system, the cluster starts from its rows and passwords. */
+    public static LocalCluster create(
+            Path directory,
+            ClusterLayout layout,
+            String password,
+            Map<String, String> settings,
+            @Nullable Backup backup)
+            throws IOException {
         PrivateFiles.createDirectories(directory);
         var cluster = new LocalCluster(directory.toRealPath(), layout);
         var sites = new ArrayList<ClusterInitializer.Site>();
@@ -79,7 +92,12 @@ public final class LocalCluster {
         }
         Map<String, String> allSettings = getDefaultSettings(layout);
         allSettings.putAll(settings);
-        ClusterInitializer.initializeCluster(sites, directory.resolve("authority"), password, allSettings);
+        Path authorityDirectory = directory.resolve("authority");
+        if (backup == null) {
+            ClusterInitializer.initializeCluster(sites, authorityDirectory, password, allSettings);
+        } else {
+            ClusterInitializer.initializeCluster(sites, authorityDirectory, allSettings, backup.createFounder(true));
+        }
         PrivateFiles.createFile(cluster.getPasswordFile(), password + "\n");
         JsonFiles.write(directory.resolve(LAYOUT_FILE), layout);
         return cluster;
