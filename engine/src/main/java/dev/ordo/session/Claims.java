@@ -22,13 +22,16 @@ import java.util.concurrent.atomic.AtomicLongArray;
  *
  * <p>A row is contended if an open local transaction or an optimistically delivered one has claimed it. Claims of other
  * sites arrive too late to prevent collisions. So once two sites have collided on a table, and while both keep claiming,
- * each prefers its own share of the rows. Shares are drawn anew periodically, so that no row waits long for a slow site.
+ * each prefers its own share of the rows. Each row is reassigned periodically, at its own phase, so that no row waits long for a slow site.
  */
 final class Claims {
     /** A site counts as a contender for a table for this long after its last claim. */
     private static final long CONTENDER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long SHARE_PERIOD_MICROS = TimeUnit.SECONDS.toMicros(2);
+    private static final long SHARE_PERIOD_MICROS = TimeUnit.MILLISECONDS.toMicros(1000);
+
+    /** For this long before a row changes its share it is in none, so that the next site hears of a late claim. */
+    private static final long SHARE_GUARD_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
 
     /** The sites that claim rows of one table. */
     private static final class Contenders {
@@ -153,7 +156,12 @@ final class Claims {
         if (contenders == null || !contenders.hasCollided) {
             return true;
         }
-        long rowHash = Hashes.chain(Hashes.hashBytes(key), scheduler.getWallClockMicros() / SHARE_PERIOD_MICROS);
+        long keyHash = Hashes.mix(Hashes.hashBytes(key));
+        long rowTimeMicros = scheduler.getWallClockMicros() + Math.floorMod(keyHash, SHARE_PERIOD_MICROS);
+        if (rowTimeMicros % SHARE_PERIOD_MICROS >= SHARE_PERIOD_MICROS - SHARE_GUARD_MICROS) {
+            return false;
+        }
+        long rowHash = Hashes.chain(keyHash, rowTimeMicros / SHARE_PERIOD_MICROS);
         long ownWeight = Hashes.mix(rowHash + siteId);
         for (long rest = contenders.otherSites; rest != 0; rest &= rest - 1) {
             if (Hashes.mix(rowHash + Long.numberOfTrailingZeros(rest)) > ownWeight) {

@@ -56,10 +56,8 @@ final class Committer {
         if (pending.hasPendingWrites) {
             Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
             if (conflict != null) {
-                site.counters.earlyAborts.increment();
-                site.hotRows.countEarlyAbort(conflict.key());
-                site.turns.handleLocalAbort(conflict.key());
-                throw pending.createConflictError(conflict);
+                pending.abortEarly(conflict);
+                return pending.future;
             }
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
@@ -102,6 +100,22 @@ final class Committer {
             this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
             this.deadlineNanos =
                     gate.getCommitStartNanos(site.scheduler.getNanoTime()) + Submitter.DEFAULT_TIMEOUT_NANOS;
+        }
+
+        void abortEarly(Outcome.Conflict conflict) {
+            SqlException error = createConflictError(conflict);
+            site.counters.earlyAborts.increment();
+            site.hotRows.countEarlyAbort(conflict.key());
+            site.turns.handleLocalAbort(conflict.key());
+            transaction.releaseSnapshot();
+            transaction.releaseResources();
+            long delayNanos = Math.min(
+                    site.turns.reserveAnswerDelayNanos(conflict.key()), deadlineNanos - site.scheduler.getNanoTime());
+            if (delayNanos > 0) {
+                site.scheduler.schedule(() -> future.completeExceptionally(error), delayNanos);
+            } else {
+                future.completeExceptionally(error);
+            }
         }
 
         void sendIfCurrent() {

@@ -11,11 +11,12 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Left alone, the site nearest to the sequencer wins every round. So a site whose attempts keep failing asks for a
  * turn through the order, and all sites queue these requests alike. While the first in the queue is another site, early
- * abort refuses local attempts, until that site has written the row or its turn has timed out. Thread-safe.
+ * abort refuses local attempts, until that site has written the row or its turn has timed out. The answers
+ * to early aborts are paced, because each one causes a retry. Thread-safe.
  */
 final class Turns {
     /** A site asks after this many aborts on a row, if they span at least {@link #STARVATION_NANOS}. */
-    private static final int STARVATION_ABORT_COUNT = 16;
+    private static final int STARVATION_ABORT_COUNT = 8;
 
     private static final long STARVATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -23,6 +24,11 @@ final class Turns {
     private static final long MAX_ABORT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A row's early aborts are answered this far apart, which still leaves an attempt for every turn. */
+    private static final long ANSWER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long MAX_ANSWER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_ROW_COUNT = 4096;
 
     /** The contention for one row. Guarded by its monitor. */
@@ -34,6 +40,13 @@ final class Turns {
         int abortCount;
         long firstAbortNanos;
         long lastAbortNanos;
+
+        /** The earliest time for the answer to the next early abort. */
+        long nextAnswerNanos;
+
+        Row(long nowNanos) {
+            nextAnswerNanos = nowNanos;
+        }
     }
 
     private final int siteId;
@@ -68,7 +81,7 @@ final class Turns {
         if (rowsByKey.size() >= MAX_ROW_COUNT && !rowsByKey.containsKey(wrappedKey)) {
             return;
         }
-        Row row = rowsByKey.computeIfAbsent(wrappedKey, _ -> new Row());
+        Row row = rowsByKey.computeIfAbsent(wrappedKey, _ -> new Row(scheduler.getNanoTime()));
         long nowNanos = scheduler.getNanoTime();
         synchronized (row) {
             if (row.abortCount == 0 || nowNanos - row.lastAbortNanos > MAX_ABORT_GAP_NANOS) {
@@ -86,9 +99,23 @@ final class Turns {
         submitter.send(new Message.RequestTurn(key));
     }
 
+    /** Returns how long to delay the answer to an early abort on the row at key, so that its retries cost little. */
+    long reserveAnswerDelayNanos(byte[] key) {
+        Row row = rowsByKey.get(ByteBuffer.wrap(key));
+        if (row == null) {
+            return 0;
+        }
+        long nowNanos = scheduler.getNanoTime();
+        synchronized (row) {
+            long delayNanos = Math.clamp(row.nextAnswerNanos - nowNanos, 0, MAX_ANSWER_DELAY_NANOS);
+            row.nextAnswerNanos = nowNanos + delayNanos + ANSWER_INTERVAL_NANOS;
+            return delayNanos;
+        }
+    }
+
     /** Handles a published {@link Message.RequestTurn}. */
     void handleRequest(byte[] key, int originSiteId, long nowNanos) {
-        Row row = rowsByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new Row());
+        Row row = rowsByKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new Row(scheduler.getNanoTime()));
         synchronized (row) {
             if (row.waitingSiteIds.isEmpty()) {
                 row.turnStartNanos = nowNanos;
@@ -124,6 +151,7 @@ final class Turns {
                     row.turnStartNanos = nowNanos;
                 }
                 return row.waitingSiteIds.isEmpty()
+                        && nowNanos - row.nextAnswerNanos >= 0
                         && (row.abortCount == 0 || nowNanos - row.lastAbortNanos > MAX_ABORT_GAP_NANOS);
             }
         });

@@ -100,7 +100,8 @@ class ContentionTest {
             commitsBySite.get(index % 3).add(client.startCommit());
             cluster.runFor(Duration.ofMillis(2));
         }
-        cluster.runFor(Duration.ofSeconds(1));
+        cluster.runFor(Duration.ofMillis(1100));
+        assertThat(commitsBySite).allSatisfy(commits -> assertThat(commits).allMatch(CompletableFuture::isDone));
 
         long totalCount =
                 commitsBySite.stream().mapToLong(ContentionTest::countCommitted).sum();
