@@ -7,6 +7,7 @@ import dev.ordo.checker.Attempt.Outcome;
 import dev.ordo.checker.Attempt.Style;
 import dev.ordo.checker.Step.Kind;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,8 +42,14 @@ public final class Burst implements AutoCloseable {
                 .toList();
     }
 
-    /** Opens each connection and commits an append on it. */
+    /** Opens each connection, and then commits an append on it. */
     public void prepare() throws SQLException, InterruptedException {
+        // Deriving the SCRAM keys takes this process seconds of CPU time, which is no response time of the site.
+        Parallel.callAll(
+                Runtime.getRuntime().availableProcessors(),
+                sessions.stream()
+                        .<Callable<Connection>>map(session -> session::open)
+                        .toList());
         Parallel.callAll(
                 THREAD_COUNT,
                 sessions.stream()
