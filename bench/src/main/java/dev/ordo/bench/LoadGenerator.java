@@ -160,7 +160,8 @@ public final class LoadGenerator {
         long delayMillis = settings.startEpochMillis() == 0
                 ? threadStartMillis
                 : settings.startEpochMillis() - System.currentTimeMillis();
-        if (delayMillis < 0) {
+        // A late start only queues the first arrivals of the warm-up.
+        if (-delayMillis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds()) / 4) {
             throw new IllegalStateException(
                     "the start time passed %d ms before all connections were open".formatted(-delayMillis));
         }
