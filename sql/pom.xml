@@ -33,6 +33,11 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.pcollections</groupId>
+      <artifactId>pcollections</artifactId>
+      <version>5.0.0</version>
+    </dependency>
     <!-- Pins the time zone database. A new version can change the results of replayed statements. -->
     <dependency>
       <groupId>joda-time</groupId>

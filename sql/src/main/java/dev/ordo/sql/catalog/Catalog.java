@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.catalog.ObjectIndex.ClassKey;
+import dev.ordo.sql.catalog.ObjectIndex.MemberKey;
+import dev.ordo.sql.catalog.ObjectIndex.NameKey;
+import dev.ordo.sql.catalog.ObjectIndex.ReferenceKey;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,68 +53,12 @@ public final class Catalog {
             "daterange",
             "refcursor");
 
-    private record ScopedName(int schemaOid, String name) {}
-
-    private record ColumnKey(int objectOid, int columnId) {}
-
     private final CatalogVersion version;
-    private final List<CatalogObject> objects;
-    private final Map<Integer, CatalogObject> objectsByOid = new HashMap<>();
-    private final Map<String, Schema> schemasByName = new HashMap<>();
-    private final Map<String, Role> rolesByName = new HashMap<>();
-    private final Map<ScopedName, Relation> relationsByName = new HashMap<>();
-    private final Map<ScopedName, TableIndex> indexesByName = new HashMap<>();
-    private final Map<Integer, Table> tablesByMemberOid = new HashMap<>();
-    private final Map<ScopedName, EnumDefinition> enumsByName = new HashMap<>();
-    private final Map<ScopedName, List<Routine>> routinesByName = new HashMap<>();
-    private final Map<Integer, List<ForeignKey>> foreignKeysByReferencedTable = new HashMap<>();
-    private final Map<ColumnKey, List<Sequence>> sequencesByOwner = new HashMap<>();
-    private final Map<ColumnKey, Comment> comments = new HashMap<>();
+    final ObjectIndex objects;
 
-    Catalog(CatalogVersion version, Collection<CatalogObject> objects) {
+    Catalog(CatalogVersion version, ObjectIndex objects) {
         this.version = version;
-        this.objects = objects.stream()
-                .sorted(Comparator.comparingInt(CatalogObject::oid))
-                .toList();
-        this.objects.forEach(this::addObject);
-    }
-
-    private void addObject(CatalogObject object) {
-        objectsByOid.put(object.oid(), object);
-        switch (object) {
-            case Schema schema -> schemasByName.put(schema.name(), schema);
-            case Role role -> rolesByName.put(role.name(), role);
-            case Relation relation -> relationsByName.put(getScopedName(relation), relation);
-            case EnumDefinition definition -> enumsByName.put(getScopedName(definition), definition);
-            case Routine routine ->
-                routinesByName
-                        .computeIfAbsent(getScopedName(routine), _ -> new ArrayList<>())
-                        .add(routine);
-            case Comment comment -> comments.put(new ColumnKey(comment.objectOid(), comment.columnId()), comment);
-            case SchemaChange _ -> {}
-        }
-        if (object instanceof Sequence sequence) {
-            sequencesByOwner
-                    .computeIfAbsent(
-                            new ColumnKey(sequence.ownerTableOid(), sequence.ownerColumnId()), _ -> new ArrayList<>())
-                    .add(sequence);
-        }
-        if (object instanceof Table table) {
-            for (Index index : table.indexes()) {
-                indexesByName.put(new ScopedName(table.schemaOid(), index.name()), new TableIndex(table, index));
-                tablesByMemberOid.put(index.oid(), table);
-            }
-            table.getConstraints().forEach(constraint -> tablesByMemberOid.put(constraint.oid(), table));
-            for (ForeignKey key : table.foreignKeys()) {
-                foreignKeysByReferencedTable
-                        .computeIfAbsent(key.referencedTableOid(), _ -> new ArrayList<>())
-                        .add(key);
-            }
-        }
-    }
-
-    private static ScopedName getScopedName(SchemaObject object) {
-        return new ScopedName(object.schemaOid(), object.name());
+        this.objects = objects;
     }
 
     /** Returns {@code setting} with {@code $user} replaced by {@code roleName}. */
@@ -131,16 +75,21 @@ public final class Catalog {
 
     /** Returns all objects of {@code kind}. */
     public <T> List<T> getObjects(Class<T> kind) {
-        return objects.stream().filter(kind::isInstance).map(kind::cast).toList();
+        return kind.isRecord()
+                ? objects.findAll(new ClassKey(kind), kind)
+                : objects.getAll().stream()
+                        .filter(kind::isInstance)
+                        .map(kind::cast)
+                        .toList();
     }
 
     public @Nullable CatalogObject findObject(int oid) {
-        return objectsByOid.get(oid);
+        return objects.find(oid);
     }
 
     /** Returns the object with {@code oid}, which exists and is of {@code kind}. */
     public <T> T getObject(int oid, Class<T> kind) {
-        return kind.cast(requireNonNull(objectsByOid.get(oid), () -> "the catalog has no object with oid=" + oid));
+        return kind.cast(requireNonNull(objects.find(oid), () -> "the catalog has no object with oid=" + oid));
     }
 
     public Table getTable(int oid) {
@@ -152,7 +101,7 @@ public final class Catalog {
     }
 
     public @Nullable Schema findSchema(String name) {
-        return schemasByName.get(name);
+        return objects.find(new NameKey(Schema.class, 0, name), Schema.class);
     }
 
     /** Returns the schema called {@code name}, or throws 3F000. */
@@ -169,7 +118,7 @@ public final class Catalog {
     }
 
     public @Nullable Role findRole(String name) {
-        return rolesByName.get(name);
+        return objects.find(new NameKey(Role.class, 0, name), Role.class);
     }
 
     /** Returns the role called {@code name}, or throws 42704. */
@@ -196,9 +145,10 @@ public final class Catalog {
         return schemas;
     }
 
-    private <T> @Nullable T findByName(Map<ScopedName, T> objectsByName, QualifiedName name, List<String> searchPath) {
+    private <T> @Nullable T findByName(
+            Class<?> nameKind, Class<T> objectKind, QualifiedName name, List<String> searchPath) {
         for (Schema schema : getCandidateSchemas(name, searchPath)) {
-            T object = objectsByName.get(new ScopedName(schema.oid(), name.name()));
+            T object = objects.find(new NameKey(nameKind, schema.oid(), name.name()), objectKind);
             if (object != null) {
                 return object;
             }
@@ -207,7 +157,7 @@ public final class Catalog {
     }
 
     public @Nullable Relation findRelation(QualifiedName name, List<String> searchPath) {
-        return findByName(relationsByName, name, searchPath);
+        return findByName(Relation.class, Relation.class, name, searchPath);
     }
 
     /** Returns the table, view or sequence called {@code name}, or throws 42P01. */
@@ -221,7 +171,15 @@ public final class Catalog {
     }
 
     public @Nullable TableIndex findIndex(QualifiedName name, List<String> searchPath) {
-        return findByName(indexesByName, name, searchPath);
+        Table table = findByName(Index.class, Table.class, name, searchPath);
+        return table == null
+                ? null
+                : new TableIndex(
+                        table,
+                        table.indexes().stream()
+                                .filter(index -> index.name().equals(name.name()))
+                                .findFirst()
+                                .orElseThrow());
     }
 
     public @Nullable TableIndex findIndex(int oid) {
@@ -231,23 +189,26 @@ public final class Catalog {
 
     /** Returns the table that has the index or constraint {@code memberOid}, or null. */
     public @Nullable Table findTableOfMember(int memberOid) {
-        return tablesByMemberOid.get(memberOid);
+        return objects.find(new MemberKey(memberOid), Table.class);
     }
 
     /** Returns whether a relation or an index of the schema is called {@code name}. */
     public boolean hasRelationName(int schemaOid, String name) {
-        ScopedName scopedName = new ScopedName(schemaOid, name);
-        return relationsByName.containsKey(scopedName) || indexesByName.containsKey(scopedName);
+        return objects.find(new NameKey(Relation.class, schemaOid, name), Relation.class) != null
+                || objects.find(new NameKey(Index.class, schemaOid, name), Table.class) != null;
     }
 
     /** Returns the foreign keys that refer to the table, its own included. */
     public List<ForeignKey> getReferencingKeys(int tableOid) {
-        return List.copyOf(foreignKeysByReferencedTable.getOrDefault(tableOid, List.of()));
+        return objects.findAll(new ReferenceKey(Table.class, tableOid, 0), Table.class).stream()
+                .flatMap(table -> table.foreignKeys().stream())
+                .filter(key -> key.referencedTableOid() == tableOid)
+                .toList();
     }
 
     /** Returns the sequences that are OWNED BY the column. */
     public List<Sequence> getOwnedSequences(int tableOid, int columnId) {
-        return List.copyOf(sequencesByOwner.getOrDefault(new ColumnKey(tableOid, columnId), List.of()));
+        return objects.findAll(new ReferenceKey(Sequence.class, tableOid, columnId), Sequence.class);
     }
 
     /** Returns whether {@code sequence} generates the values of an identity column. */
@@ -263,7 +224,7 @@ public final class Catalog {
     public List<Routine> getRoutines(QualifiedName name, List<String> searchPath) {
         List<Routine> routines = new ArrayList<>();
         for (Schema schema : getCandidateSchemas(name, searchPath)) {
-            routines.addAll(routinesByName.getOrDefault(new ScopedName(schema.oid(), name.name()), List.of()));
+            routines.addAll(objects.findAll(new NameKey(Routine.class, schema.oid(), name.name()), Routine.class));
         }
         return routines;
     }
@@ -289,7 +250,7 @@ public final class Catalog {
     }
 
     public @Nullable EnumDefinition findEnum(QualifiedName name, List<String> searchPath) {
-        return findByName(enumsByName, name, searchPath);
+        return findByName(EnumDefinition.class, EnumDefinition.class, name, searchPath);
     }
 
     /** Returns the built-in, enum or enum array type with {@code oid}, or null. */
@@ -340,7 +301,7 @@ public final class Catalog {
 
     /** Returns the comment on a column, or on the object itself if {@code columnId} is 0. */
     public @Nullable Comment findComment(int objectOid, int columnId) {
-        return comments.get(new ColumnKey(objectOid, columnId));
+        return objects.find(new ReferenceKey(Comment.class, objectOid, columnId), Comment.class);
     }
 
     /** Returns the name of {@code object} with its schema. */

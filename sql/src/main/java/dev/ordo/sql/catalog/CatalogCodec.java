@@ -15,11 +15,9 @@ import com.google.common.primitives.Bytes;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.Types;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -65,11 +63,11 @@ final class CatalogCodec {
         return KINDS.get(value[0]) == EnumDefinition.class;
     }
 
-    /** Decodes {@code value}, whose enum and enum array types are in {@code enumTypesByOid}. */
-    static CatalogObject decode(byte[] value, Map<Integer, SqlType> enumTypesByOid) {
+    /** Decodes {@code value}, whose types are in {@code catalog}. */
+    static CatalogObject decode(byte[] value, Catalog catalog) {
         try {
             return MAPPER.readerFor(KINDS.get(value[0]))
-                    .withAttribute(SqlType.class, enumTypesByOid)
+                    .withAttribute(Catalog.class, catalog)
                     .readValue(value, 1, value.length - 1);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot decode a catalog object of kind=" + value[0], e);
@@ -87,10 +85,7 @@ final class CatalogCodec {
         @Override
         public SqlType deserialize(JsonParser input, DeserializationContext context) throws IOException {
             int[] fields = context.readValue(input, int[].class);
-            SqlType type = Types.findByOid(fields[0]);
-            if (type == null) {
-                type = (SqlType) ((Map<?, ?>) context.getAttribute(SqlType.class)).get(fields[0]);
-            }
+            SqlType type = ((Catalog) context.getAttribute(Catalog.class)).findType(fields[0]);
             return Objects.requireNonNull(type, () -> "the catalog has no type with oid=" + fields[0])
                     .withModifier(fields[1]);
         }

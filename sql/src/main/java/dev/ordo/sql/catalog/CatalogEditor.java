@@ -1,35 +1,35 @@
 package dev.ordo.sql.catalog;
 
 import dev.ordo.sql.KeyValueTransaction;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Changes the catalog within one statement. Each change is written to the transaction at once. */
 public final class CatalogEditor {
     private static final byte[] DELETED = {};
+    private static final int MAX_LISTED_CHANGE_COUNT = 64;
 
     private final KeyValueTransaction transaction;
-    private final Map<Integer, CatalogObject> objectsByOid = new TreeMap<>();
+    private final CatalogVersion parentVersion;
+    private final Set<Integer> changedOids = new TreeSet<>();
+    /** The types in other objects embed an enum's name and labels, so those objects have to be decoded again. */
+    private boolean hasChangedEnum;
+
     private CatalogVersion version;
-    private @Nullable Catalog current;
+    private Catalog catalog;
 
     /** Starts from {@code catalog}, which is the current one of {@code transaction}. */
     public CatalogEditor(KeyValueTransaction transaction, Catalog catalog) {
         this.transaction = transaction;
-        this.version = catalog.getVersion();
-        this.current = catalog;
-        for (CatalogObject object : catalog.getObjects(CatalogObject.class)) {
-            objectsByOid.put(object.oid(), object);
-        }
+        this.parentVersion = catalog.getVersion();
+        this.version = parentVersion;
+        this.catalog = catalog;
     }
 
     /** Returns the catalog with all changes so far. */
     public Catalog getCatalog() {
-        if (current == null) {
-            current = new Catalog(version, objectsByOid.values());
-        }
-        return current;
+        return catalog;
     }
 
     /** Returns an unused oid. The next change stores the allocation. */
@@ -46,24 +46,25 @@ public final class CatalogEditor {
 
     /** Adds {@code object}, or replaces the object with its oid. */
     public void put(CatalogObject object) {
-        byte[] key = CatalogKeys.encodeObjectKey(object.oid());
         byte[] value = CatalogCodec.encode(object);
-        transaction.put(key, value);
-        objectsByOid.put(object.oid(), object);
-        recordChange(key, value);
+        transaction.put(CatalogKeys.encodeObjectKey(object.oid()), value);
+        recordChange(object.oid(), value, catalog.objects.withObject(object));
     }
 
     /** Removes the object with {@code oid}. */
     public void remove(int oid) {
-        byte[] key = CatalogKeys.encodeObjectKey(oid);
-        transaction.delete(key);
-        objectsByOid.remove(oid);
-        recordChange(key, DELETED);
+        transaction.delete(CatalogKeys.encodeObjectKey(oid));
+        recordChange(oid, DELETED, catalog.objects.withoutObject(oid));
     }
 
-    private void recordChange(byte[] key, byte[] value) {
-        version = version.withChange(key, value);
-        transaction.put(CatalogKeys.VERSION, version.encode());
-        current = null;
+    private void recordChange(int oid, byte[] value, ObjectIndex newObjects) {
+        changedOids.add(oid);
+        hasChangedEnum |= catalog.findObject(oid) instanceof EnumDefinition;
+        version = version.withChange(CatalogKeys.encodeObjectKey(oid), value);
+        catalog = new Catalog(version, newObjects);
+        VersionEntry entry = hasChangedEnum || changedOids.size() > MAX_LISTED_CHANGE_COUNT
+                ? new VersionEntry(version, null, List.of())
+                : new VersionEntry(version, parentVersion, List.copyOf(changedOids));
+        transaction.put(CatalogKeys.VERSION, entry.encode());
     }
 }

@@ -4,15 +4,12 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 
-/**
- * The value of the catalog's version key. The digest is chained over all changes, so equal versions
- * denote equal catalogs, uncommitted ones too.
- */
+/** The digest is chained over all changes, so equal versions denote equal catalogs, uncommitted ones too. */
 public record CatalogVersion(HashCode digest, int nextOid, int nextStorageId) {
-    private static final byte FORMAT_VERSION = 1;
     private static final int DIGEST_BYTES = 32;
     private static final int FIRST_USER_OID = 16_384;
 
+    static final int BYTES = DIGEST_BYTES + 2 * Integer.BYTES;
     static final CatalogVersion INITIAL =
             new CatalogVersion(HashCode.fromBytes(new byte[DIGEST_BYTES]), FIRST_USER_OID, 1);
 
@@ -27,22 +24,11 @@ public record CatalogVersion(HashCode digest, int nextOid, int nextStorageId) {
         return new CatalogVersion(newDigest, nextOid, nextStorageId);
     }
 
-    byte[] encode() {
-        return ByteBuffer.allocate(1 + DIGEST_BYTES + 2 * Integer.BYTES)
-                .put(FORMAT_VERSION)
-                .put(digest.asBytes())
-                .putInt(nextOid)
-                .putInt(nextStorageId)
-                .array();
+    void write(ByteBuffer buffer) {
+        buffer.put(digest.asBytes()).putInt(nextOid).putInt(nextStorageId);
     }
 
-    static CatalogVersion decode(byte[] value) {
-        ByteBuffer buffer = ByteBuffer.wrap(value);
-        byte formatVersion = buffer.get();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new IllegalStateException("unknown catalog format: formatVersion=%d, supportedVersion=%d"
-                    .formatted(formatVersion, FORMAT_VERSION));
-        }
+    static CatalogVersion read(ByteBuffer buffer) {
         byte[] digest = new byte[DIGEST_BYTES];
         buffer.get(digest);
         return new CatalogVersion(HashCode.fromBytes(digest), buffer.getInt(), buffer.getInt());

@@ -8,7 +8,7 @@ public record SystemRelation(ObjectHeader header, List<Column> columns, RowSourc
     /** Computes the rows of a system relation. */
     @FunctionalInterface
     public interface RowSource {
-        /** Returns the rows, each parallel to the relation's columns, in a deterministic order. */
+        /** Returns the rows, each parallel to the relation's columns, in a deterministic order. The caller does not modify them. */
         List<@Nullable Object[]> getRows(Catalog catalog);
     }
 

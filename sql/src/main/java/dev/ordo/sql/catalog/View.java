@@ -21,6 +21,10 @@ public record View(
     /** A column of a relation, or a whole object if {@code columnId} is 0. */
     public record Dependency(int oid, int columnId) {}
 
+    public View withQueryText(String newQueryText) {
+        return new View(header, columns, newQueryText, searchPath, dependencies);
+    }
+
     @Override
     public View withHeader(ObjectHeader newHeader) {
         return new View(newHeader, columns, queryText, searchPath, dependencies);

@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.Column.Identity;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
@@ -200,6 +201,13 @@ final class ColumnCommands {
         }
         context.editor.put(table.withColumn(column.withName(action.newName()))
                 .mapExpressions(expression -> DdlContext.renameColumn(expression, action.column(), action.newName())));
+        ViewColumnRenamer renamer =
+                new ViewColumnRenamer(context.getCatalog().getQualifiedName(table), action.column(), action.newName());
+        for (View view : context.getCatalog().getObjects(View.class)) {
+            if (view.dependencies().contains(new View.Dependency(table.oid(), column.id()))) {
+                context.editor.put(view.withQueryText(renamer.rewriteQuery(view.queryText())));
+            }
+        }
         new ViewCommands(context).checkDependentViews(table);
     }
 

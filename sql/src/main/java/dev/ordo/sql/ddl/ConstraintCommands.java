@@ -39,6 +39,16 @@ final class ConstraintCommands {
         return constraint;
     }
 
+    /** Returns the check or foreign key called {@code name}. */
+    static TableMember getValidatableConstraint(Table table, String name) {
+        TableMember constraint = getConstraint(table, name);
+        if (constraint instanceof Index) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, describe(table, name) + " is not a foreign key or check constraint");
+        }
+        return constraint;
+    }
+
     static String describe(Table table, String constraintName) {
         return "constraint \"%s\" of relation \"%s\"".formatted(constraintName, table.name());
     }

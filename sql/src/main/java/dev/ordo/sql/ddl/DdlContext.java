@@ -59,6 +59,9 @@ final class DdlContext {
     }
 
     Relation getRelation(QualifiedName name) {
+        if (name.schema() != null) {
+            getCatalog().getSchema(name.schema()); // DDL reports a missing schema as such.
+        }
         return getCatalog().getRelation(name, searchPath);
     }
 

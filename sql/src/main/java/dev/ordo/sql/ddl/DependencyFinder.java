@@ -1,5 +1,7 @@
 package dev.ordo.sql.ddl;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
@@ -48,15 +50,18 @@ final class DependencyFinder {
     /** Returns the direct dependents of {@code object}, other than its own parts. */
     List<Dependent> findDependents(SchemaObject object) {
         List<Dependent> dependents = new ArrayList<>();
-        for (SchemaObject other : catalog.getObjects(SchemaObject.class)) {
-            if (other.oid() == object.oid()) {
-                continue;
-            }
-            if (other instanceof Table table) {
-                addTableParts(table, object, dependents);
-            } else if (dependsOn(other, object)) {
+        for (SchemaObject other : Iterables.concat(catalog.getObjects(View.class), catalog.getObjects(Routine.class))) {
+            if (other.oid() != object.oid() && dependsOn(other, object)) {
                 dependents.add(new DependentObject(other));
             }
+        }
+        for (ForeignKey key : catalog.getReferencingKeys(object.oid())) {
+            if (key.tableOid() != object.oid()) {
+                dependents.add(new DependentMember(catalog.getTable(key.tableOid()), key));
+            }
+        }
+        if (!(object instanceof Table || object instanceof View)) {
+            catalog.getObjects(Table.class).forEach(table -> addTableParts(table, object, dependents));
         }
         return dependents;
     }
@@ -94,15 +99,13 @@ final class DependencyFinder {
                 dependents.add(new DependentMember(table, index));
             }
         }
-        for (ForeignKey key : table.foreignKeys()) {
-            if (key.referencedTableOid() == object.oid()) {
-                dependents.add(new DependentMember(table, key));
-            }
-        }
     }
 
     private boolean refersTo(@Nullable Table table, @Nullable SourceExpression expression, SchemaObject object) {
-        if (expression == null || !expression.text().contains(object.name().replaceAll("['\"].*", ""))) {
+        // Most expressions do not contain the name, and need no parsing. Quotes in a name would be escaped.
+        boolean hasPlainName = object.name().indexOf('"') < 0 && object.name().indexOf('\'') < 0;
+        if (expression == null
+                || (hasPlainName && !Ascii.toLowerCase(expression.text()).contains(Ascii.toLowerCase(object.name())))) {
             return false;
         }
         if (object instanceof Routine) {
@@ -129,7 +132,9 @@ final class DependencyFinder {
             }
         }
         for (ForeignKey key : catalog.getReferencingKeys(table.oid())) {
-            if (key.referencedColumnIds().contains(column.id())) {
+            boolean isDroppedWithColumn =
+                    key.tableOid() == table.oid() && key.columnIds().contains(column.id());
+            if (key.referencedColumnIds().contains(column.id()) && !isDroppedWithColumn) {
                 dependents.add(new DependentMember(catalog.getTable(key.tableOid()), key));
             }
         }

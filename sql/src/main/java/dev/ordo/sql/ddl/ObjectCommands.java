@@ -120,13 +120,7 @@ final class ObjectCommands {
             SchemaObject rewritten = switch (object) {
                 case Table table -> table.mapExpressions(rewriter::rewriteExpression);
                 case Routine routine -> routine.mapExpressions(rewriter::rewriteExpression);
-                case View view ->
-                    new View(
-                            view.header(),
-                            view.columns(),
-                            rewriter.rewriteQuery(view.queryText()),
-                            view.searchPath(),
-                            view.dependencies());
+                case View view -> view.withQueryText(rewriter.rewriteQuery(view.queryText()));
                 default -> object;
             };
             if (!rewritten.equals(object)) {

@@ -112,6 +112,9 @@ final class RoleCommands {
         if (role.oid() == context.access.getRole().oid()) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "current user cannot be renamed");
         }
+        if (role.oid() == Role.BOOTSTRAP_OID) {
+            throw SqlException.unsupported("renaming the first user");
+        }
         checkRoleName(newName);
         context.editor.put(role.withName(newName));
     }

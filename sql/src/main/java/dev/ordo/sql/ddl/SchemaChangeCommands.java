@@ -115,7 +115,7 @@ final class SchemaChangeCommands {
             } else if (action instanceof AlterTableAction.SetNotNull set) {
                 notNullColumns.add(table.getColumn(set.column()));
             } else if (action instanceof AlterTableAction.ValidateConstraint validate) {
-                TableMember member = ConstraintCommands.getConstraint(table, validate.name());
+                TableMember member = ConstraintCommands.getValidatableConstraint(table, validate.name());
                 if (!member.isComplete()) {
                     memberOids.add(member.oid());
                 }

@@ -147,7 +147,7 @@ final class TableCommands {
                 constraints.renameMember(
                         table, ConstraintCommands.getConstraint(table, rename.name()), rename.newName());
             case AlterTableAction.ValidateConstraint validate ->
-                constraints.completeMember(table, ConstraintCommands.getConstraint(table, validate.name()));
+                constraints.completeMember(table, ConstraintCommands.getValidatableConstraint(table, validate.name()));
         }
     }
 

@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Splits SQL or PL/pgSQL text into tokens, with standard_conforming_strings on. */
 public final class Lexer {
+    /** Bounds the memory of one text's tokens and syntax trees. */
+    private static final int MAX_TOKEN_COUNT = 2_000_000;
+
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final String NONSTANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
     private static final char BYTE_ORDER_MARK = 0xFEFF;
@@ -27,6 +30,11 @@ public final class Lexer {
         List<Token> tokens = new ArrayList<>();
         Token token;
         do {
+            if (tokens.size() > MAX_TOKEN_COUNT) {
+                throw new SqlException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED, "SQL text exceeds maxTokenCount=" + MAX_TOKEN_COUNT)
+                        .withHint("Split it, or load rows with COPY.");
+            }
             token = lexer.readToken();
             tokens.add(token);
         } while (token.kind() != Kind.END);

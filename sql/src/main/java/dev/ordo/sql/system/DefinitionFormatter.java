@@ -2,6 +2,7 @@ package dev.ordo.sql.system;
 
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
 import dev.ordo.sql.catalog.Catalog;
@@ -96,11 +97,36 @@ final class DefinitionFormatter {
     }
 
     private String formatCondition(SourceExpression condition, boolean isPretty) {
-        return isPretty ? format(condition) : "(" + format(condition) + ")";
+        String text = removeOuterParentheses(format(condition));
+        return isPretty ? text : "(" + text + ")";
     }
 
     String formatView(View view) {
-        return " " + rewriter.rewriteQuery(view.queryText()) + ";";
+        String text = rewriter.rewriteQuery(view.queryText());
+        List<String> columnNames = view.columns().stream().map(Column::name).toList();
+        return listResultNames(Parser.parseQuery(text)).equals(columnNames)
+                ? " " + text + ";"
+                : " SELECT * FROM (" + text + ") AS " + Identifiers.quote(view.name()) + " ("
+                        + joinIdentifiers(columnNames) + ");";
+    }
+
+    /** Returns the names of a query's result columns, with an empty string for one that only the binder knows. */
+    private static List<String> listResultNames(Query query) {
+        return switch (query.body()) {
+            case Query.SetOperation operation -> listResultNames(operation.left());
+            case Query.Values _ -> List.of();
+            case Query.Select select ->
+                select.items().stream()
+                        .map(item -> item.alias() != null
+                                ? item.alias()
+                                : switch (item.expression()) {
+                                    case Expression.ColumnReference column -> column.name();
+                                    case Expression.FunctionCall call ->
+                                        call.name().name();
+                                    default -> "";
+                                })
+                        .toList();
+        };
     }
 
     String formatIndex(TableIndex entry, boolean isPretty) {

@@ -75,7 +75,7 @@ final class EmptyCatalogs {
                 create(
                         3350,
                         "pg_partitioned_table",
-                        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector"),
+                        "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, partclass oidvector"),
                 create(3256, "pg_policy", """
                         oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
                         polqual pg_node_tree, polwithcheck pg_node_tree"""),

@@ -95,7 +95,9 @@ final class InformationSchemaObjects {
     private static SystemRelation createViews() {
         return addTableName(
                         inInformationSchema(13_003, "views", catalog -> catalog.getObjects(View.class)), view -> view)
-                .add("view_definition varchar", view -> view.queryText() + ";")
+                .add(
+                        "view_definition varchar",
+                        (catalog, view) -> new DefinitionFormatter(catalog, List.of()).formatView(view))
                 .addConstants("check_option varchar", "NONE")
                 .addConstants("is_updatable varchar, is_insertable_into varchar", "NO")
                 .build();

@@ -1,6 +1,8 @@
 package dev.ordo.sql.system;
 
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Grant;
@@ -75,17 +77,29 @@ final class RelationBuilder<T> {
         if (header.oid() < FIRST_VIEW_OID) {
             addConstants("tableoid oid", header.oid());
         }
+        // A correlated subquery scans a relation once for each outer row.
+        Cache<Catalog, List<@Nullable Object[]>> rowsByCatalog =
+                CacheBuilder.newBuilder().weakKeys().maximumSize(1).build();
         return new SystemRelation(header, List.copyOf(columns), catalog -> {
-            List<@Nullable Object[]> rows = new ArrayList<>();
-            for (T item : itemSource.apply(catalog)) {
-                @Nullable Object[] row = new Object[getters.size()];
-                for (int index = 0; index < row.length; index++) {
-                    row[index] = toSqlValue(getters.get(index).apply(catalog, item));
-                }
-                rows.add(row);
+            List<@Nullable Object[]> rows = rowsByCatalog.getIfPresent(catalog);
+            if (rows == null) {
+                rows = computeRows(catalog);
+                rowsByCatalog.put(catalog, rows);
             }
             return rows;
         });
+    }
+
+    private List<@Nullable Object[]> computeRows(Catalog catalog) {
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        for (T item : itemSource.apply(catalog)) {
+            @Nullable Object[] row = new Object[getters.size()];
+            for (int index = 0; index < row.length; index++) {
+                row[index] = toSqlValue(getters.get(index).apply(catalog, item));
+            }
+            rows.add(row);
+        }
+        return rows;
     }
 
     static @Nullable Object toSqlValue(@Nullable Object value) {

@@ -203,7 +203,7 @@ final class RelationCatalogs {
                 .add("schemaname name", CatalogEntries::getSchemaName)
                 .add("viewname name", View::name)
                 .add("viewowner name", CatalogEntries::getOwnerName)
-                .add("definition text", view -> view.queryText() + ";")
+                .add("definition text", (catalog, view) -> new DefinitionFormatter(catalog, List.of()).formatView(view))
                 .build();
     }
 

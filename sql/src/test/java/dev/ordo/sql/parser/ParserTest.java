@@ -149,6 +149,11 @@ class ParserTest {
     }
 
     @Test
+    void limitsTokenCount() {
+        assertThat(getError("VALUES (1)" + ",(1)".repeat(500_000)).code()).isEqualTo("54000");
+    }
+
+    @Test
     void acceptsLongFlatLists() {
         assertThat(((Expression.Or) parse("a = 1" + " OR a = 1 + 2".repeat(10_000))).operands())
                 .hasSize(10_001);

@@ -92,6 +92,17 @@ ALTER TABLE people DROP history;
 -- ERROR 2BP01
 ALTER TABLE people ALTER id TYPE bigint;
 -- ERROR 0A000
+CREATE VIEW joined AS SELECT p.id, q.id + 1 AS next FROM people p JOIN people q ON q.id = p.id WHERE EXISTS (SELECT FROM calm c WHERE c.person_id = p.id);
+CREATE VIEW plain AS SELECT id, -id AS negated FROM people WHERE id < 3 ORDER BY id DESC;
+ALTER TABLE people RENAME id TO "Number";
+SELECT id, next FROM joined;
+-- 1|2
+SELECT id, negated FROM plain;
+-- 2|-2
+-- 1|-1
+SELECT * FROM calm;
+-- 1|1
+DROP VIEW joined, plain;
 ALTER TABLE people DROP age;
 DROP VIEW everybody;
 -- ERROR 2BP01
