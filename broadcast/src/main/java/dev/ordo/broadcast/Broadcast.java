@@ -231,7 +231,7 @@ public final class Broadcast {
         if (election.flush()) {
             membership.startView();
         }
-        if (repair.flush()) {
+        if (repair.flush(follower.hasGap())) {
             delayNanos = follower.flush();
         }
         delayNanos = Math.min(delayNanos, sequencer.flush());

@@ -35,6 +35,7 @@ final class Election {
     /** The sequencer of the current view, or 0 if it is unknown or has resigned. */
     private int sequencerId;
 
+    private boolean hasRejoinVote;
     private View.Reason reason = View.Reason.STARTUP;
     /** The answer to send once the vote is durable. */
     private @Nullable VoteGrant unsentGrant;
@@ -50,6 +51,7 @@ final class Election {
     /** Since when a majority has been willing to vote for this site, or 0. */
     private long preVotedNanos;
 
+    private int previousRank;
     private long randomDelayNanos;
     private @Nullable Handover handover;
     private long handoverNanos;
@@ -107,8 +109,11 @@ final class Election {
                 && !awaitsCandidate();
     }
 
+    /** Records that the disk has lost promises, unless the rejoin has already made up for that. */
     void markSuspect() {
-        writeVote(vote.markSuspect());
+        if (!hasRejoinVote) {
+            writeVote(vote.markSuspect());
+        }
     }
 
     /** Starts voting with the promises on disk. */
@@ -116,10 +121,15 @@ final class Election {
         isVoting = true;
     }
 
-    /** Starts voting after a rejoin. An earlier incarnation may have voted in the current view, so this one does not. */
+    /**
+     * Clears the suspicion, and starts voting once that is durable. An earlier incarnation may have voted in the current
+     * view, so this one does not.
+     */
     void startVotingAfterRejoin() {
-        isVoting = true;
-        writeVote(new Vote(vote.view(), vote.candidateSiteId() == 0 ? site.id : vote.candidateSiteId(), false));
+        if (!hasRejoinVote) {
+            hasRejoinVote = true;
+            writeVote(new Vote(vote.view(), vote.candidateSiteId() == 0 ? site.id : vote.candidateSiteId(), false));
+        }
     }
 
     /** Moves to {@code view} if it is higher than the current one. */
@@ -204,6 +214,7 @@ final class Election {
         if (!disk.isVoteDurable()) {
             return false;
         }
+        isVoting |= hasRejoinVote;
         if (unsentGrant != null) {
             peers.send(peers.get(vote.candidateSiteId()), Channel.CONTROL, unsentGrant);
             unsentGrant = null;
@@ -278,15 +289,17 @@ final class Election {
 
     private void campaignInTurn(Candidacy candidacy) {
         long turnNanos = site.failureTimeoutNanos * 3 / 4;
-        if (preVotedNanos == 0) {
+        int rank = Math.min(MAX_RANK, Long.bitCount(peers.select(peer -> isBetterCandidate(peer, candidacy))));
+        // When a better candidate drops out, all ranks change at once, and the turns start again.
+        if (preVotedNanos == 0 || rank != previousRank) {
             preVotedNanos = site.getNowNanos();
+            previousRank = rank;
             randomDelayNanos = site.random.nextLong(turnNanos);
         }
-        int rank = Long.bitCount(peers.select(peer -> isBetterCandidate(peer, candidacy)));
-        long delayNanos = Math.min(rank, MAX_RANK) * turnNanos;
-        if (rank >= MAX_RANK || failedCampaignCount > 0) {
-            delayNanos += randomDelayNanos;
-        }
+        // After a failure the sites may disagree on the ranks, so each turn gets a random part.
+        long delayNanos = failedCampaignCount > 0
+                ? 2L * rank * turnNanos + randomDelayNanos
+                : rank * turnNanos + (rank == MAX_RANK ? randomDelayNanos : 0);
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
             campaign(vote.view() + 1, reason);
         }

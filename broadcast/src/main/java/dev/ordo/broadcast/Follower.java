@@ -53,6 +53,11 @@ final class Follower {
         return !orders.isEmpty() && log.getLastView() != bufferedView;
     }
 
+    /** Returns whether assignments have arrived that do not continue the log. */
+    boolean hasGap() {
+        return !orders.isEmpty() && orders.firstKey() > log.getLastSeqno() + 1;
+    }
+
     /** Buffers an assignment of the current view. */
     void handleOrder(Order order) {
         dropOrdersOfOldView();

@@ -112,8 +112,11 @@ final class LogRepair {
         requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, 2);
     }
 
-    /** Appends the responses that have arrived in order, and keeps the pipeline full. Returns whether a repair was running. */
-    boolean flush() {
+    /**
+     * Appends the responses that have arrived in order, and keeps the pipeline full. While the log is short of the live
+     * stream, the repair follows the source's growing log. Returns whether a repair was running.
+     */
+    boolean flush(boolean isShortOfLiveStream) {
         Peer currentSource = source;
         if (currentSource == null) {
             return false;
@@ -133,7 +136,10 @@ final class LogRepair {
                 return true;
             }
         }
-        if (log.getLastView() == currentSource.lastPosition.view() && log.getLastSeqno() >= goalSeqno) {
+        boolean isFollowing = isShortOfLiveStream && site.getNanosSince(progressNanos) < site.failureTimeoutNanos / 2;
+        if (isFollowing) {
+            goalSeqno = Math.max(goalSeqno, currentSource.lastPosition.seqno());
+        } else if (log.getLastView() == currentSource.lastPosition.view() && log.getLastSeqno() >= goalSeqno) {
             cancel();
             return true;
         }
@@ -142,7 +148,7 @@ final class LogRepair {
             requestRanges(currentSource, nextSeqno, lastSeqno, 1);
             nextSeqno = lastSeqno + 1;
         }
-        if (ranges.isEmpty()) {
+        if (ranges.isEmpty() && !isFollowing) {
             cancel();
         }
         return true;
