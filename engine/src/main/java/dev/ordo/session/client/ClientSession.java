@@ -76,7 +76,7 @@ public final class ClientSession implements AutoCloseable {
             objects.removeStatement("");
         }
         start(false, mode -> {
-            StatementPreparer.checkInlineLength(text, mode);
+            StatementPreparer.checkInlineLength(text.length(), mode);
             List<ParsedStatement> statements = Parser.parseScript(text);
             if (statements.size() > 1) {
                 throw new SqlException(
@@ -103,10 +103,11 @@ public final class ClientSession implements AutoCloseable {
             Formats parameterFormats,
             byte[] @Nullable [] parameters,
             Formats resultFormats) {
-        start(false, _ -> {
+        start(false, mode -> {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
-            @Nullable Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters);
+            @Nullable
+            Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, mode);
             Portal portal = preparer.createPortal(statement, values, resultFormats);
             if (portal.columns != null && !resultFormats.covers(portal.columns.size())) {
                 throw new SqlException(
@@ -120,7 +121,8 @@ public final class ClientSession implements AutoCloseable {
         });
     }
 
-    private @Nullable Object[] decodeParameters(List<SqlType> types, Formats formats, byte[] @Nullable [] parameters) {
+    private @Nullable Object[] decodeParameters(
+            List<SqlType> types, Formats formats, byte[] @Nullable [] parameters, ReadMode mode) {
         if (parameters.length != types.size() || !formats.covers(parameters.length)) {
             throw new SqlException(
                     SqlState.PROTOCOL_VIOLATION,
@@ -132,6 +134,7 @@ public final class ClientSession implements AutoCloseable {
             byte[] bytes = parameters[index];
             try {
                 if (bytes != null) {
+                    StatementPreparer.checkInlineLength(bytes.length, mode);
                     values[index] = WireFormat.decode(
                             block.valueContext.refreshLabels(types.get(index)),
                             formats.isBinary(index),

@@ -17,14 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One COPY FROM STDIN. The event loop collects its data, and a worker inserts it a batch at a time. A load that is a
- * transaction of its own, and outgrows {@link #MAX_ATOMIC_BYTES}, commits in parts.
+ * transaction of its own, and outgrows {@link #MAX_ATOMIC_BYTES} or {@link #MAX_ATOMIC_KEY_COUNT}, commits in parts.
  */
 final class CopyLoad {
     /** The data that is collected for one hand-off to a worker. */
     private static final int BATCH_BYTES = 256 << 10;
 
     private static final long MAX_ATOMIC_BYTES = 32 << 20;
+    private static final int MAX_ATOMIC_KEY_COUNT = 500_000;
+
+    /** Later parts are smaller, because every site applies a part at once while other commits wait. */
     private static final long PART_BYTES = 8 << 20;
+
+    private static final int PART_KEY_COUNT = 50_000;
     private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
 
     private final Copy copy;
@@ -129,7 +134,9 @@ final class CopyLoad {
     /** Returns whether a part is ready to commit. */
     private boolean insertRows(RowInserter partInserter, Transaction transaction) {
         long maxPartBytes = committedRowCount == 0 ? MAX_ATOMIC_BYTES : PART_BYTES;
-        while (!canCommitInParts || transaction.getWriteBytes() < maxPartBytes) {
+        int maxPartKeyCount = committedRowCount == 0 ? MAX_ATOMIC_KEY_COUNT : PART_KEY_COUNT;
+        while (!canCommitInParts
+                || (transaction.getWriteBytes() < maxPartBytes && transaction.getWriteCount() < maxPartKeyCount)) {
             @Nullable Object[] row = decoder.nextRow(block.valueContext);
             if (row == null) {
                 if (isInputComplete) {
@@ -158,7 +165,8 @@ final class CopyLoad {
                     "WARNING",
                     new SqlException(
                                     SqlState.WARNING,
-                                    "COPY exceeds maxAtomicBytes=%d and commits in parts".formatted(MAX_ATOMIC_BYTES))
+                                    "COPY exceeds maxAtomicBytes=%d or maxAtomicKeyCount=%d and commits in parts"
+                                            .formatted(MAX_ATOMIC_BYTES, MAX_ATOMIC_KEY_COUNT))
                             .withHint("After an error, the committed parts remain. SET ordo.atomic_copy = on"
                                     + " prevents parts."));
             block.releaseOutput();

@@ -33,8 +33,10 @@ final class SimpleQuery {
     /** Runs the remaining statements. Call it again after each suspension. */
     @Nullable
     Suspension run(ReadMode mode) {
+        if (statements == null || statementIndex < statements.size()) {
+            StatementPreparer.checkInlineLength(text.length(), mode);
+        }
         if (statements == null) {
-            StatementPreparer.checkInlineLength(text, mode);
             statements = Parser.parseScript(text);
             if (statements.isEmpty()) {
                 writer.writeEmptyQueryResponse();

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns parsed statements into prepared statements, and those into portals. */
 final class StatementPreparer {
-    /** A longer text is parsed and planned on a worker. */
-    private static final int MAX_INLINE_TEXT_LENGTH = 16 << 10;
+    /** A longer statement text or parameter value is parsed on a worker. */
+    private static final int MAX_INLINE_LENGTH = 16 << 10;
 
     private final SessionContext context;
     private final SessionObjects objects;
@@ -30,8 +30,8 @@ final class StatementPreparer {
         this.block = block;
     }
 
-    static void checkInlineLength(String text, ReadMode mode) {
-        if (text.length() > MAX_INLINE_TEXT_LENGTH && mode == ReadMode.NON_BLOCKING) {
+    static void checkInlineLength(long length, ReadMode mode) {
+        if (length > MAX_INLINE_LENGTH && mode == ReadMode.NON_BLOCKING) {
             throw WouldBlockException.INSTANCE;
         }
     }
