@@ -5,6 +5,7 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.AttachmentTable;
 import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
@@ -154,15 +155,18 @@ final class Attachments {
                 identity, (_, client) -> client == null || client.isRetired ? new LocalClient(identity) : client);
     }
 
-    /** Attaches client unless it is attached. The future completes when that has succeeded or failed. Thread-safe. */
-    CompletableFuture<Void> attach(LocalClient client) {
+    /**
+     * Attaches client unless it is attached. The future completes when that has succeeded or failed. The site must have held
+     * a lease, so that the message follows all lease messages that remove its attachments. Thread-safe.
+     */
+    CompletableFuture<Void> attach(LocalClient client, long timeoutNanos) {
         synchronized (client) {
             if (client.isAttached) {
                 return Futures.DONE;
             }
             if (client.pendingAttach == null || client.pendingAttach.isDone()) {
                 client.pendingAttach = submitter
-                        .submit(new Message.Attach(client.identity))
+                        .submit(MessageCodec.encodeMessage(new Message.Attach(client.identity)), timeoutNanos)
                         .thenAccept(delivery -> client.isAttached = delivery instanceof Submitter.Applied);
             }
             return client.pendingAttach;
@@ -193,7 +197,10 @@ final class Attachments {
     }
 
     /** Notes a lease message, which its origin sent before now. */
-    void handleLease(int originSiteId, long nowNanos) {
+    void handleLease(int originSiteId, boolean isStarting, long nowNanos) {
+        if (isStarting) {
+            List.copyOf(attachedSitesByClient.keySet()).forEach(identity -> handleDetach(identity, originSiteId));
+        }
         leaseEndNanosBySite[originSiteId] = nowNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS;
     }
 
@@ -267,7 +274,7 @@ final class Attachments {
                 localClients.remove(client.identity, client);
             }
         }
-        // This also covers the clients of an earlier run, and detach messages that were lost. If the client attaches
+        // This also covers detach messages that were lost. If the client attaches
         // again meanwhile, its row gets a new seqno and the detach has no effect.
         attachedSitesByClient.forEach((identity, attached) -> {
             if ((attached.sites & 1L << siteId) != 0 && !localClients.containsKey(identity)) {

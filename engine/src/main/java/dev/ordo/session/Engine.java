@@ -78,10 +78,10 @@ public final class Engine implements AutoCloseable {
     /** Stops serving. The scheduler must run once more, to answer pending commits with 40003. */
     @Override
     public void close() {
+        site.lease.revoke();
         site.scheduler.schedule(
                 () -> {
                     isClosed = true;
-                    site.lease.revoke();
                     site.submitter.close();
                     site.seqnoWaiters.close();
                 },
@@ -249,7 +249,7 @@ public final class Engine implements AutoCloseable {
         } else if (message instanceof Message.RequestTurn request) {
             site.turns.handleRequest(request.key(), originSiteId, nowNanos);
         } else if (message instanceof Message.Lease lease) {
-            site.attachments.handleLease(originSiteId, nowNanos);
+            site.attachments.handleLease(originSiteId, lease.isStarting(), nowNanos);
             if (site.digests.checkLease(entry, lease) && !site.lease.isRevoked()) {
                 site.lease.revoke();
                 site.submitter.close();

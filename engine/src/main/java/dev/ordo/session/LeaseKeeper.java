@@ -63,6 +63,10 @@ final class LeaseKeeper {
         return scheduler.getNanoTime() - deadlineNanos < 0 && !isRevoked;
     }
 
+    boolean hasHeldLease() {
+        return hasHeldLease;
+    }
+
     /** Returns whether the site must not answer at all, because it has closed or its state is wrong. */
     boolean isRevoked() {
         return isRevoked;
@@ -95,7 +99,8 @@ final class LeaseKeeper {
                     ClusterRecord.SUPPORTED_VERSION,
                     digests.getLatestSeqno(),
                     digests.getLatestDigest(),
-                    rowIds.needsBlock());
+                    rowIds.needsBlock(),
+                    !hasHeldLease);
             Futures.whenDone(submitter.submit(message), delivery -> handleDelivery(delivery, nowNanos));
         }
         if (isGracePeriodOver(nowNanos)) {
@@ -103,10 +108,10 @@ final class LeaseKeeper {
         }
     }
 
-    /** Ends the lease for good. Runs on the scheduler. */
+    /** Ends the lease for good. Thread-safe. */
     void revoke() {
         isRevoked = true;
-        signalChange();
+        scheduler.schedule(this::signalChange, 0);
     }
 
     private void handleDelivery(Submitter.Delivery delivery, long sendNanos) {

@@ -39,17 +39,20 @@ final class ReadGate {
             return leaseWait;
         }
         List<CompletableFuture<?>> waits = new ArrayList<>();
-        waits.add(site.attachments.attach(connection.getLocalClient()));
+        Attachments.LocalClient client = connection.getLocalClient();
+        long deadlineNanos = waitStartNanos + Submitter.DEFAULT_TIMEOUT_NANOS;
+        waits.add(leaseWait.thenCompose(_ -> site.lease.hasHeldLease()
+                ? site.attachments.attach(client, deadlineNanos - site.scheduler.getNanoTime())
+                : Futures.DONE));
         if (options.consistency() == ReadConsistency.STRICT && !hasPassedBarrier) {
             waits.add(site.submitter
                     .submit(new Message.Barrier())
                     .thenAccept(delivery -> hasPassedBarrier = delivery instanceof Submitter.Applied));
         }
         if (site.store.getPublishedSeqno() < options.minSeqno()) {
-            waits.add(
-                    site.seqnoWaiters.awaitSeqno(options.minSeqno(), waitStartNanos + Submitter.DEFAULT_TIMEOUT_NANOS));
+            waits.add(site.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos));
         }
-        waits.add(leaseWait);
+
         return CompletableFuture.allOf(waits.toArray(new CompletableFuture<?>[0]));
     }
 

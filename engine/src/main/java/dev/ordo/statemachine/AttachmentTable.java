@@ -45,6 +45,14 @@ public final class AttachmentTable {
         return true;
     }
 
+    static void detachAll(StoreWriter writer, int siteId) {
+        for (Attachment row : readAll(writer)) {
+            if (row.siteId() == siteId) {
+                writer.delete(getKey(row.clientIdentity(), siteId));
+            }
+        }
+    }
+
     private static byte[] getKey(String clientIdentity, int siteId) {
         return SystemKeys.begin(SystemKeys.ATTACHMENT)
                 .writeString(clientIdentity)

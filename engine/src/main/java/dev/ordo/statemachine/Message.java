@@ -39,8 +39,16 @@ public sealed interface Message {
      * @param supportedVersion the highest cluster version that the origin implements
      * @param digestSeqno with digest, a recent state digest of the origin; 0 if it has none yet
      * @param needsRowIds whether the origin asks for a new block of row ids
+     * @param isStarting whether the origin has applied no lease since it started. It has then attached no client, so the
+     *     attachments of its earlier runs are removed
      */
-    record Lease(long wallClockMillis, int supportedVersion, long digestSeqno, long digest, boolean needsRowIds)
+    record Lease(
+            long wallClockMillis,
+            int supportedVersion,
+            long digestSeqno,
+            long digest,
+            boolean needsRowIds,
+            boolean isStarting)
             implements Message {}
 
     /** Has no effect. Once applied, everything that was ordered before its submission is applied too. */

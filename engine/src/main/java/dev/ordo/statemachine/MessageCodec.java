@@ -37,6 +37,9 @@ public final class MessageCodec {
     private static final int COMMAND = 14;
     private static final int REQUEST_TURN = 15;
 
+    private static final int NEEDS_ROW_IDS = 1;
+    private static final int IS_STARTING = 2;
+
     private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
     private static final LZ4SafeDecompressor DECOMPRESSOR =
             LZ4Factory.safeInstance().safeDecompressor();
@@ -99,7 +102,7 @@ public final class MessageCodec {
                         .writeVarInt(lease.supportedVersion())
                         .writeVarLong(lease.digestSeqno())
                         .writeLong(lease.digest())
-                        .writeBoolean(lease.needsRowIds());
+                        .writeByte((lease.needsRowIds() ? NEEDS_ROW_IDS : 0) | (lease.isStarting() ? IS_STARTING : 0));
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
             case Message.Barrier _ -> out.writeByte(BARRIER);
             case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
@@ -132,8 +135,7 @@ public final class MessageCodec {
             case COMMIT -> decodeCommit(in);
             case CHUNK -> new Message.Chunk(in.readLong(), in.readVarInt(), in.readSizedBytes());
             case DISCARD_CHUNKS -> new Message.DiscardChunks(in.readLong());
-            case LEASE ->
-                new Message.Lease(in.readVarLong(), in.readVarInt(), in.readVarLong(), in.readLong(), in.readBoolean());
+            case LEASE -> decodeLease(in);
             case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
             case BARRIER -> new Message.Barrier();
             case ATTACH -> new Message.Attach(in.readString());
@@ -147,6 +149,21 @@ public final class MessageCodec {
             case COMMAND -> new Message.Command(in.readSizedBytes());
             default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");
         };
+    }
+
+    private static Message.Lease decodeLease(ByteReader in) {
+        long wallClockMillis = in.readVarLong();
+        int supportedVersion = in.readVarInt();
+        long digestSeqno = in.readVarLong();
+        long digest = in.readLong();
+        int flags = in.readByte();
+        return new Message.Lease(
+                wallClockMillis,
+                supportedVersion,
+                digestSeqno,
+                digest,
+                (flags & NEEDS_ROW_IDS) != 0,
+                (flags & IS_STARTING) != 0);
     }
 
     private static ByteWriter encodeCommit(Message.Commit commit, ByteWriter out) {

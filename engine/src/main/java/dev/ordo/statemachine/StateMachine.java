@@ -203,6 +203,9 @@ public final class StateMachine {
     private Outcome applyLease(int originSiteId, Message.Lease lease) {
         record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
         RequestTable.expire(writer, record);
+        if (lease.isStarting()) {
+            AttachmentTable.detachAll(writer, originSiteId);
+        }
         if (!lease.needsRowIds()) {
             return Outcome.Applied.INSTANCE;
         }

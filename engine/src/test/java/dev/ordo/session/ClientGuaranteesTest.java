@@ -96,6 +96,17 @@ class ClientGuaranteesTest {
     }
 
     @Test
+    void doesNotWaitForARestartedSiteThatIsCatchingUp() {
+        cluster.connect(2, "writer").run(READ);
+        delaySite(2, Duration.ofMillis(900));
+        cluster.getSite(2).restartAt(1);
+        cluster.settle();
+
+        assertThat(measure(() -> writer.run(INCREMENT))).isLessThan(Duration.ofMillis(100));
+        assertThat(cluster.connect(2, "writer").run(READ)).containsExactly("1");
+    }
+
+    @Test
     void detachesAnIdleClient() {
         TestClient writerElsewhere = cluster.connect(2, "writer");
         writerElsewhere.run(READ);
