@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final Path voteFile;
     private final long retentionBytes;
     private final LongSupplier removableSeqno;
+    private final Supplier<Optional<String>> storeFailure;
     private final Consumer<Consumer<Broadcast>> broadcast;
     private final LongConsumer syncLatencyRecorder;
     private final ExecutorService writerThread;
@@ -70,6 +72,8 @@ final class DurableLogStore implements LogStore, AutoCloseable {
      * Creates the store, which writes nothing before {@link #start}.
      *
      * @param removableSeqno returns the last seqno that a restart would not need
+     * @param storeFailure returns why the store cannot write. The log then pauses too, so that the broadcast and the
+     *     peers treat the disk as failed
      * @param broadcast passes an event to the protocol thread
      */
     DurableLogStore(
@@ -77,6 +81,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             Path voteFile,
             long retentionBytes,
             LongSupplier removableSeqno,
+            Supplier<Optional<String>> storeFailure,
             Consumer<Consumer<Broadcast>> broadcast,
             LongConsumer syncLatencyRecorder,
             SiteThreads threads) {
@@ -84,6 +89,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.voteFile = voteFile;
         this.retentionBytes = retentionBytes;
         this.removableSeqno = removableSeqno;
+        this.storeFailure = storeFailure;
         this.broadcast = broadcast;
         this.syncLatencyRecorder = syncLatencyRecorder;
         writerThread = threads.createThread("log-writer");
@@ -140,9 +146,9 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         }
     }
 
-    /** Returns the error of the write that is being repeated. */
+    /** Returns why writes do not complete. */
     Optional<String> getWriteFailure() {
-        return Optional.ofNullable(writeFailure);
+        return storeFailure.get().or(() -> Optional.ofNullable(writeFailure));
     }
 
     long getSizeBytes() {
@@ -155,6 +161,10 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         long preparedSizeBytes = -1;
         try (log) {
             while (!isClosed) {
+                if (storeFailure.get().isPresent()) {
+                    Thread.sleep(RETRY_DELAY);
+                    continue;
+                }
                 long timeoutNanos = pendingWrites.isEmpty() ? TRIM_INTERVAL.toNanos() : 0;
                 for (List<Write> writes = queue.poll(timeoutNanos, TimeUnit.NANOSECONDS);
                         writes != null;

@@ -14,7 +14,6 @@ import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.recovery.TransferProgress;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
-import dev.ordo.server.config.SecurityFiles;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteMeasurements;
@@ -27,13 +26,13 @@ import dev.ordo.session.client.ClientSessionFactory;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreOptions;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,12 +56,14 @@ final class Site implements SiteMonitor.Source {
     private final Recovery recovery;
     private final Engine engine;
     private final PgServer clientListener;
+    private volatile @Nullable String storeFailure;
 
     /**
      * Starts the site.
      *
      * @param closer receives every started component, also if a later one fails; closing it stops the site
      * @param restartRequester is told why the site must be stopped and started again
+     * @param warmUp delays the client port, but not the site's part in the protocol
      */
     Site(
             SiteConfiguration configuration,
@@ -70,6 +71,7 @@ final class Site implements SiteMonitor.Source {
             SiteMetrics metrics,
             SiteThreads threads,
             Consumer<String> restartRequester,
+            CompletableFuture<?> warmUp,
             Closer closer)
             throws IOException {
         store = RocksStore.open(
@@ -94,6 +96,7 @@ final class Site implements SiteMonitor.Source {
                 directory.getVoteFile(),
                 retentionBytes,
                 this::getRemovableSeqno,
+                () -> Optional.ofNullable(storeFailure).or(store::getWriteFailure),
                 protocolThread::post,
                 metrics::recordLogSync,
                 threads);
@@ -121,7 +124,7 @@ final class Site implements SiteMonitor.Source {
                 store,
                 cluster::handlePublished,
                 recovery::requireStateTransfer,
-                Math.max(2, configuration.getCpuCount() / 2),
+                Math.max(4, configuration.getCpuCount()),
                 threads);
         closer.register(scheduler::close);
         closer.register(pipeline::close);
@@ -149,6 +152,7 @@ final class Site implements SiteMonitor.Source {
         network.start();
         engine.start();
         try {
+            warmUp.join();
             clientListener =
                     PgServer.start(createClientListenerConfig(configuration), new ClientSessionFactory(engine));
             closer.register(clientListener::close);
@@ -186,13 +190,9 @@ final class Site implements SiteMonitor.Source {
     }
 
     private static PgServerConfig createClientListenerConfig(SiteConfiguration configuration) throws IOException {
-        SecurityFiles files = configuration.getSecurityFiles();
-        SslContext tls = SslContextBuilder.forServer(
-                        files.getSiteCertificate().toFile(), files.getSiteKey().toFile())
-                .build();
         return new PgServerConfig(
                 configuration.getClientListenAddress(),
-                tls,
+                configuration.getSecurityFiles().createServerContext(),
                 configuration.get(Setting.CLIENT_MAX_CONNECTIONS),
                 PgServerConfig.DEFAULT_MAX_MESSAGE_BYTES,
                 Math.max(1, configuration.getCpuCount() / 2),
@@ -232,6 +232,11 @@ final class Site implements SiteMonitor.Source {
                 store.getStatistics(),
                 network.getTransport().getCounters(),
                 logStore.getSizeBytes());
+    }
+
+    /** Makes this site report a failed disk until it is closed. */
+    void markStoreFailed(String reason) {
+        storeFailure = reason;
     }
 
     SiteMonitor getMonitor() {

@@ -2,6 +2,7 @@ package dev.ordo.server;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
@@ -12,21 +13,23 @@ import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.HotRow;
 import dev.ordo.storage.StorageException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs one site in this process. It holds the data directory's lock and the admin port throughout, and restarts
- * everything else when recovery has replaced the site's state.
+ * everything else when recovery has replaced the site's state or the store has failed.
  */
 public final class SiteServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteServer.class);
+    private static final long MIN_FREE_BYTES = 128 << 20;
+    private static final Duration STORE_RETRY_DELAY = Duration.ofSeconds(2);
 
     private final SiteConfiguration configuration;
     private final DataDirectory directory;
@@ -34,9 +37,11 @@ public final class SiteServer implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final SiteThreads threads = new SiteThreads(this::handleFailure);
     private final Closer serverCloser = Closer.create();
+    private CompletableFuture<?> warmUp = CompletableFuture.completedFuture(true);
+    private final AtomicBoolean isRestartRequested = new AtomicBoolean();
     private Closer siteCloser = Closer.create();
     private volatile @Nullable Site site;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     private SiteServer(SiteConfiguration configuration) throws IOException {
         this.configuration = configuration;
@@ -49,8 +54,19 @@ public final class SiteServer implements AutoCloseable {
      * is active.
      */
     public static SiteServer start(SiteConfiguration configuration) throws IOException {
+        return start(configuration, () -> {});
+    }
+
+    /** Also runs {@code warmUp} while the site recovers, and opens the client port after it. */
+    public static SiteServer start(SiteConfiguration configuration, Runnable warmUp) throws IOException {
         SiteServer server = new SiteServer(configuration);
         try {
+            server.warmUp = CompletableFuture.runAsync(
+                    warmUp,
+                    task -> server.threads
+                            .createFactory("warm-up")
+                            .newThread(task)
+                            .start());
             server.startAdminServer();
             server.startSite();
         } catch (IOException | RuntimeException exception) {
@@ -72,24 +88,17 @@ public final class SiteServer implements AutoCloseable {
     }
 
     private synchronized void startSite() throws IOException {
-        AtomicBoolean isRestartRequested = new AtomicBoolean();
-        Consumer<String> restartRequester = reason -> {
-            if (!isRestartRequested.getAndSet(true)) {
-                threads.createFactory("restart")
-                        .newThread(() -> restartSite(reason))
-                        .start();
-            }
-        };
+        isRestartRequested.set(false);
         siteCloser = Closer.create();
         try {
-            site = new Site(configuration, directory, metrics, threads, restartRequester, siteCloser);
+            site = new Site(configuration, directory, metrics, threads, this::requestRestart, warmUp, siteCloser);
         } catch (StorageException exception) {
             if (!discardCorruptStore(exception)) {
                 throw exception;
             }
             stopSite();
             siteCloser = Closer.create();
-            site = new Site(configuration, directory, metrics, threads, restartRequester, siteCloser);
+            site = new Site(configuration, directory, metrics, threads, this::requestRestart, warmUp, siteCloser);
         }
         LOGGER.info(
                 "Site {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
@@ -100,6 +109,16 @@ public final class SiteServer implements AutoCloseable {
                 configuration.getAdminListenAddress());
     }
 
+    private void requestRestart(String reason) {
+        scheduleRestart(() -> restartSite(reason));
+    }
+
+    private void scheduleRestart(Runnable restart) {
+        if (!isRestartRequested.getAndSet(true)) {
+            threads.createFactory("restart").newThread(restart).start();
+        }
+    }
+
     private synchronized void restartSite(String reason) {
         if (isClosed) {
             return;
@@ -108,26 +127,51 @@ public final class SiteServer implements AutoCloseable {
         try {
             stopSite();
             startSite();
+        } catch (IOException | RuntimeException exception) {
+            failure.complete(exception);
+        }
+    }
+
+    /**
+     * Handles an exception that escaped from a thread. After an error of the store, the site keeps reporting the cause
+     * to its peers, and restarts once that can help. Anything else completes {@link #getFailure}.
+     */
+    public void handleFailure(Throwable cause) {
+        StorageException storeFailure = Throwables.getCausalChain(cause).stream()
+                .filter(StorageException.class::isInstance)
+                .map(StorageException.class::cast)
+                .findFirst()
+                .orElse(null);
+        Site current = site;
+        if (storeFailure == null || (current == null && !isRestartRequested.get())) {
+            failure.complete(cause);
+        } else if (current != null) {
+            current.markStoreFailed(
+                    String.valueOf(Throwables.getRootCause(storeFailure).getMessage()));
+            scheduleRestart(() -> recoverFromStoreFailure(storeFailure));
+        }
+    }
+
+    private void recoverFromStoreFailure(StorageException cause) {
+        LOGGER.error(
+                "The store has failed. The site restarts once its disk has {} MB free", MIN_FREE_BYTES >> 20, cause);
+        try {
+            do {
+                Uninterruptibles.sleepUninterruptibly(STORE_RETRY_DELAY);
+            } while (!isClosed && Files.getFileStore(directory.getPath()).getUsableSpace() < MIN_FREE_BYTES);
+            if (cause.isCorruption() && !discardCorruptStore(cause)) {
+                failure.complete(cause);
+                return;
+            }
+            restartSite("the store has failed");
         } catch (IOException exception) {
             failure.complete(exception);
         }
     }
 
-    /** Fails the site with {@code cause}; see {@link #getFailure}. */
-    public void handleFailure(Throwable cause) {
-        try {
-            discardCorruptStore(cause);
-        } catch (IOException exception) {
-            cause.addSuppressed(exception);
-        }
-        failure.complete(cause);
-    }
-
     /** If {@code cause} is a damaged store, makes the next start copy the rows from another site, and returns true. */
-    private boolean discardCorruptStore(Throwable cause) throws IOException {
-        boolean isCorruption = Throwables.getCausalChain(cause).stream()
-                .anyMatch(link -> link instanceof StorageException exception && exception.isCorruption());
-        if (!isCorruption || configuration.getSites().size() == 1) {
+    private boolean discardCorruptStore(StorageException cause) throws IOException {
+        if (!cause.isCorruption() || configuration.getSites().size() == 1) {
             return false;
         }
         LOGGER.error("The store is damaged, and will be copied from another site: {}", cause.getMessage());
@@ -159,7 +203,7 @@ public final class SiteServer implements AutoCloseable {
     }
 
     /**
-     * Returns the future of the site's first failure: a broken invariant, a storage error or a JVM error. The site's
+     * Returns the future of the site's first failure: a broken invariant, a JVM error or a failed restart. The site's
      * memory cannot be trusted after it, so the owner ends the process; a restart recovers from the log.
      */
     public CompletableFuture<Throwable> getFailure() {

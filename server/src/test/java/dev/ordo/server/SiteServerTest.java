@@ -10,6 +10,7 @@ import dev.ordo.server.status.AdminClient;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.server.status.StatusJson;
+import dev.ordo.storage.StorageException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -113,6 +114,20 @@ class SiteServerTest {
                 sites.startAll();
                 assertThat(countItems(sites, 3)).as(lostPath).isEqualTo(itemCount);
             }
+        }
+    }
+
+    @Test
+    void storeFailureIsNamedAtPeersAndRestartsSite() throws Exception {
+        try (TestSites sites = new TestSites(directory, 3, Map.of("broadcast.disk_timeout", "300ms"))) {
+            sites.startAll();
+            executeSql(sites, 1, "CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item VALUES (1)");
+            sites.getServer(3).handleFailure(new StorageException("input/output error"));
+            await().atMost(TestSites.TIMEOUT)
+                    .until(() -> sites.getServer(1).getStatus().sites().get(2).state() == SiteState.DISK_FAILED);
+            executeSql(sites, 1, "INSERT INTO item VALUES (2)");
+            sites.waitForState(3, SiteState.ACTIVE);
+            assertThat(countItems(sites, 3)).isEqualTo(2);
         }
     }
 

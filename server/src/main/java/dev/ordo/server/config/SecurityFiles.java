@@ -1,5 +1,7 @@
 package dev.ordo.server.config;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,13 @@ public record SecurityFiles(Path directory) {
     /** The password of the admin port when it listens beyond loopback. */
     public Path getMonitorPassword() {
         return directory.resolve("monitor.password");
+    }
+
+    /** Returns the TLS context with which the site proves its identity to clients. */
+    public SslContext createServerContext() throws IOException {
+        return SslContextBuilder.forServer(
+                        getSiteCertificate().toFile(), getSiteKey().toFile())
+                .build();
     }
 
     public String readMonitorPassword() throws IOException {
