@@ -174,3 +174,6 @@ SELECT t.id FROM trip t JOIN station s ON s.id = t.origin WHERE s.id = 1 FOR UPD
 SELECT id FROM trip WHERE id = 1 FOR SHARE NOWAIT
 SELECT count(*) FROM trip FOR UPDATE
 SELECT 1 FROM station s LEFT JOIN heap ON true FOR UPDATE
+-- Results that are cached within a statement expire with the rows that they came from
+SELECT id, (WITH x AS (SELECT s.id + g AS v, random() FROM generate_series(0, 2) g) SELECT count(*) FROM heap h LEFT JOIN x ON x.v = h.a WHERE x.v IS NOT NULL OR h.b = 'c') FROM station s
+SELECT id, (WITH x AS (SELECT s.id + g AS v, random() FROM generate_series(0, 2) g) SELECT count(*) FROM heap WHERE EXISTS (SELECT FROM x WHERE v = a)) FROM station s

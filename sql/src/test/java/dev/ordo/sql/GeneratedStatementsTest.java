@@ -35,7 +35,7 @@ class GeneratedStatementsTest {
     @Test
     void readSetsAreComplete() {
         int unaffectedCount = 0;
-        for (long seed = 0; seed < SEED_COUNT; seed++) {
+        for (long seed = 0; seed < SEED_COUNT * 3L; seed++) {
             StatementGenerator generator = new StatementGenerator(seed);
             TestDatabase database = new TestDatabase();
             generator.generateSchema().forEach(statement -> observe(database, statement, "COMMIT"));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,7 +14,10 @@ final class StatementGenerator {
     private static final List<String> INTEGER_COLUMNS = List.of("a", "b", "c");
     private static final String[] OPERATORS = {"=", "=", "=", "<", "<=", ">", ">=", "<>"};
 
+    private record IndexedColumns(String table, List<String> columns) {}
+
     private final Random random;
+    private final List<IndexedColumns> indexes = new ArrayList<>(List.of(new IndexedColumns("t0", List.of("id"))));
     private int aliasCount;
     private int lastId;
 
@@ -33,12 +37,13 @@ final class StatementGenerator {
                 List<String> columns = new ArrayList<>(List.of("a", "b", "c", "s", "(a + c)"));
                 Collections.shuffle(columns, random);
                 boolean isUnique = random.nextInt(4) == 0;
+                List<String> keys = columns.subList(0, 1 + random.nextInt(3));
+                indexes.add(new IndexedColumns("t" + i, keys));
                 statements.add("CREATE %s INDEX ON t%d (%s%s) %s"
                         .formatted(
                                 isUnique ? "UNIQUE" : "",
                                 i,
-                                columns.stream()
-                                        .limit(1 + random.nextInt(3))
+                                keys.stream()
                                         .map(column -> column + generateDirection())
                                         .collect(Collectors.joining(", ")),
                                 isUnique ? ", id" : "",
@@ -61,7 +66,7 @@ final class StatementGenerator {
     String generateModification() {
         String table = "t" + random.nextInt(TABLE_COUNT);
         List<String> scope = List.of(table);
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(9)) {
             case 0 ->
                 "DELETE FROM %s WHERE a = %d AND %s RETURNING *"
                         .formatted(table, random.nextInt(6), generateCondition(scope, 2));
@@ -79,6 +84,10 @@ final class StatementGenerator {
                                 random.nextInt(TABLE_COUNT),
                                 table,
                                 generateCondition(List.of(table, "o"), 1));
+            case 4, 5 ->
+                "UPDATE %s SET %s WHERE id %% 8 = %d"
+                        .formatted(
+                                table, choose("c = " + generateConstant(), "s = " + generateText()), random.nextInt(8));
             default -> generateInsert(table);
         };
     }
@@ -89,8 +98,8 @@ final class StatementGenerator {
     }
 
     String generateQuery() {
-        if (random.nextInt(4) == 0) {
-            return generateIndexOrderedQuery();
+        if (random.nextInt(2) == 0) {
+            return random.nextInt(3) == 0 ? generateIndexOrderedQuery() : generateIndexScan();
         }
         String query = generateSelect(List.of(), 3);
         if (random.nextInt(8) == 0) {
@@ -99,6 +108,37 @@ final class StatementGenerator {
                     .formatted(query, alias, alias, generateCondition(List.of("w", alias), 1));
         }
         return query;
+    }
+
+    /** Returns a query whose conditions and order follow the columns of one index. */
+    private String generateIndexScan() {
+        IndexedColumns index = indexes.get(random.nextInt(indexes.size()));
+        int equalityCount = random.nextInt(index.columns.size());
+        StringBuilder body = new StringBuilder(
+                " FROM " + index.table + " WHERE " + choose("true", "true", "c IS NULL", "b > 3", "c < 4"));
+        for (int i = 0; i < equalityCount + random.nextInt(2); i++) {
+            String column = index.columns.get(i);
+            Supplier<String> value = () -> column.equals("s") ? generateText() : generateConstant();
+            body.append(" AND ")
+                    .append(column)
+                    .append(
+                            i < equalityCount
+                                    ? choose(
+                                            " = " + value.get(),
+                                            " = " + value.get(),
+                                            " IS NULL",
+                                            " IN (" + value.get() + ", " + value.get() + ")")
+                                    : " " + choose(OPERATORS) + " " + value.get());
+        }
+        if (random.nextBoolean()) {
+            return "SELECT *" + body;
+        }
+        List<String> keys = index.columns.subList(random.nextInt(equalityCount + 1), equalityCount + 1);
+        return "SELECT " + String.join(", ", keys) + body
+                + keys.stream()
+                        .map(key -> key + generateDirection())
+                        .collect(Collectors.joining(", ", " ORDER BY ", ""))
+                + choose("", " LIMIT 3");
     }
 
     /** Returns a query that selects only its few sort keys, so that an index often has its order. */

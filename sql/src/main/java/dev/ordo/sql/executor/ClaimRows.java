@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputSlots all slots that the input may read again
  */
 public record ClaimRows(Operator input, int[] keySlots, int[] slots, int[] inputSlots) implements Operator.Unary {
-    private static final int MAX_DEFERRED_ROWS = 256;
+    private static final int MAX_DEFERRED_ROWS = 1024;
 
     @Override
     public Cursor open(Frame frame) {

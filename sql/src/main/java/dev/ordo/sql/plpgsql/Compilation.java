@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Compilation {
     private static final int MAX_VARIABLE_COUNT = 2000;
 
+    private static final int LEVELS_PER_BLOCK = 3;
+
     final Catalog catalog;
     final List<String> searchPath;
     final PlanFactory planFactory;
@@ -65,8 +67,9 @@ final class Compilation {
         return new EmbeddedSql(statement, this, lastVariable);
     }
 
+    /** Returns the stack that the most deeply nested statement uses, in levels of {@link Execution#MAX_DEPTH}. */
     int getNestingDepth() {
-        return nestingDepth;
+        return nestingDepth * LEVELS_PER_BLOCK;
     }
 
     void recordNestingDepth(int depth) {
