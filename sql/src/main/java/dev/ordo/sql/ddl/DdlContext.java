@@ -147,7 +147,11 @@ final class DdlContext {
     SourceExpression prepareForStorage(
             @Nullable Table table, SourceExpression expression, ExpressionKind kind, @Nullable SqlType targetType) {
         bind(table, expression, kind, targetType);
-        return renameColumn(createQualifier().rewriteExpression(expression), "", "");
+
+        SourceExpression bare = expression.expression() instanceof Expression.Row
+                ? expression
+                : Parser.parseExpression(TextEditor.removeOuterParentheses(expression.text()));
+        return renameColumn(createQualifier().rewriteExpression(bare), "", "");
     }
 
     /** Creates a rewriter that adds the schema to each name that the session's search path resolves. */

@@ -23,6 +23,21 @@ public final class TextEditor {
         }
     }
 
+    /** Returns {@code text} without the pair of parentheses that encloses all of it, if there is one. */
+    public static String removeOuterParentheses(String text) {
+        List<Token> tokens = Lexer.tokenize(text);
+        int depth = 0;
+        int index = 0;
+        do {
+            depth += tokens.get(index).is("(") ? 1 : tokens.get(index).is(")") ? -1 : 0;
+            index++;
+        } while (depth > 0 && index < tokens.size());
+        boolean isEnclosed = index > 2 && index == tokens.size() - 1;
+        return isEnclosed
+                ? text.substring(tokens.get(1).start(), tokens.get(index - 2).end())
+                : text;
+    }
+
     /** Returns the tokens of the original text, END included. */
     public List<Token> getTokens() {
         return tokens;

@@ -18,9 +18,8 @@ import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.parser.Token;
+import dev.ordo.sql.parser.TextEditor;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -69,7 +68,19 @@ final class DefinitionFormatter {
         return value.expression() instanceof Expression.StringLiteral(String text)
                 ? Identifiers.quoteLiteral(text) + "::"
                         + names.formatType(column.type().withoutModifier())
-                : format(value);
+                : formatCondition(value, isOperand(value.expression()));
+    }
+
+    private static boolean isOperand(Expression expression) {
+        return switch (expression) {
+            case Expression.NullLiteral _,
+                    Expression.BooleanLiteral _,
+                    Expression.IntegerLiteral _,
+                    Expression.NumericLiteral _,
+                    Expression.ArrayConstructor _,
+                    Expression.Cast _ -> true;
+            default -> isPlainCall(expression);
+        };
     }
 
     private String format(SourceExpression expression) {
@@ -78,27 +89,13 @@ final class DefinitionFormatter {
 
     /** Formats the comma-separated expressions of a pg_node_tree column. */
     String formatExpressionList(String text, boolean isPretty) {
-        String row = format(Parser.parseExpression("ROW(" + (isPretty ? removeOuterParentheses(text) : text) + ")"));
+        String row = format(
+                Parser.parseExpression("ROW(" + (isPretty ? TextEditor.removeOuterParentheses(text) : text) + ")"));
         return row.substring("ROW(".length(), row.length() - 1);
     }
 
-    private static String removeOuterParentheses(String text) {
-        List<Token> tokens = Lexer.tokenize(text);
-        int depth = 0;
-        int index = 0;
-        do {
-            depth += tokens.get(index).is("(") ? 1 : tokens.get(index).is(")") ? -1 : 0;
-            index++;
-        } while (depth > 0 && index < tokens.size());
-        boolean isEnclosed = index > 2 && index == tokens.size() - 1;
-        return isEnclosed
-                ? text.substring(tokens.get(1).start(), tokens.get(index - 2).end())
-                : text;
-    }
-
     private String formatCondition(SourceExpression condition, boolean isPretty) {
-        String text = removeOuterParentheses(format(condition));
-        return isPretty ? text : "(" + text + ")";
+        return isPretty ? format(condition) : "(" + format(condition) + ")";
     }
 
     String formatView(View view) {
@@ -149,7 +146,13 @@ final class DefinitionFormatter {
         if (expression == null) {
             return Identifiers.quote(table.getColumn(key.columnId()).name());
         }
-        return formatCondition(expression, expression.expression() instanceof Expression.FunctionCall);
+        return formatCondition(expression, isPlainCall(expression.expression()));
+    }
+
+    /** Returns whether {@code expression} is written as a call, and not with an infix such as AT TIME ZONE. */
+    private static boolean isPlainCall(Expression expression) {
+        return expression instanceof Expression.FunctionCall call
+                && call.name().position().offset() == 0;
     }
 
     private static String formatOrder(Index.Key key) {

@@ -74,3 +74,8 @@ SELECT 'missing'::regclass;
 GRANT SELECT ON parent TO PUBLIC;
 SELECT relacl FROM pg_class WHERE relname = 'parent';
 -- {ordo=arwdDxt/ordo,=r/ordo}
+CREATE TABLE defaults (a int DEFAULT (1 + 2), b boolean DEFAULT (false), c timestamp DEFAULT (now() AT TIME ZONE 'UTC'::text));
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'defaults'::regclass ORDER BY adnum;
+-- (1 + 2)
+-- false
+-- (now() AT TIME ZONE 'UTC'::text)
