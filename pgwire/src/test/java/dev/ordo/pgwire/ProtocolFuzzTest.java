@@ -32,6 +32,7 @@ class ProtocolFuzzTest extends ServerFixture {
             "COPY seats FROM STDIN BINARY",
             "COPY seats TO STDOUT CSV",
             "DECLARE a CURSOR FOR SELECT * FROM generate_series(1, 1500)",
+            "DECLARE b CURSOR WITH HOLD FOR TABLE seats",
             "FETCH 2 a",
             "MOVE ALL b",
             "CLOSE a",

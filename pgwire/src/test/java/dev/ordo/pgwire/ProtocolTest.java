@@ -110,6 +110,17 @@ class ProtocolTest extends ServerFixture {
     }
 
     @Test
+    void cursorWithHoldKeepsItsSnapshotAcrossTransactions() throws IOException {
+        client.queryRows("INSERT INTO seats SELECT n, 0 FROM generate_series(2, 3000) n");
+        client.queryRows("DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT * FROM seats ORDER BY id");
+        client.queryRows("UPDATE seats SET sold = 1; MOVE 2998 c");
+        assertThat(client.queryRows("FETCH ALL c")).containsExactly("2999|0", "3000|0");
+        assertThat(client.query("DISCARD ALL; FETCH c")).contains("E:34000");
+        assertThat(client.query("BEGIN; DECLARE c CURSOR WITH HOLD FOR TABLE seats"))
+                .contains("E:0A000");
+    }
+
+    @Test
     void messagesMayArriveOneByteAtATime() throws IOException {
         for (byte next : client.pipeline("SELECT $1::int + 1", "41").add('S').takeOutput()) {
             client.socket.getOutputStream().write(next);

@@ -30,9 +30,9 @@ final class OnlineSchemaChange {
         this.block = block;
     }
 
-    /** Returns null if {@code sql}, the last statement of its request, has to run in the session's transaction. */
+    /** Returns null if {@code sql}, which is alone in its transaction, always runs as a single one. */
     static @Nullable OnlineSchemaChange create(PreparedSql sql, SessionContext context, TransactionBlock block) {
-        SchemaChangeDriver driver = sql.isDdl() && block.canCommitInParts()
+        SchemaChangeDriver driver = sql.isDdl()
                 ? SchemaChangeDriver.create(new ParsedStatement(sql.getStatement(), sql.getText(), 0, 0))
                 : null;
         return driver == null ? null : new OnlineSchemaChange(driver, context, block);

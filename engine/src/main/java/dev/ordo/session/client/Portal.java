@@ -1,6 +1,7 @@
 package dev.ordo.session.client;
 
 import dev.ordo.session.QueryResult;
+import dev.ordo.session.Transaction;
 import dev.ordo.session.client.copy.CopyRowEncoder;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
@@ -45,8 +46,15 @@ final class Portal {
 
     boolean isComplete;
 
+    /** The read-only transaction of a cursor WITH HOLD, which lasts until the cursor is closed. */
+    @Nullable
+    Transaction ownTransaction;
+
     /** Whether the request ends after this statement, so that no later one shares its implicit transaction. */
     boolean isLastOfRequest;
+
+    /** Whether the statement was, when it began, the only one of its transaction. */
+    boolean isAloneInTransaction;
 
     Portal(
             PreparedStatement statement,
@@ -69,6 +77,9 @@ final class Portal {
     void close() {
         if (result != null && !isComplete) {
             result.close();
+        }
+        if (ownTransaction != null) {
+            ownTransaction.rollback();
         }
     }
 }

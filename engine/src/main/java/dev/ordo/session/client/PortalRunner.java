@@ -70,6 +70,7 @@ final class PortalRunner {
         if (portal.result != null) {
             block.markResultsReceived();
         }
+        portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
         hasBegun = true;
         statementCount.increment();
         portal.earlierRowCount += portal.rowCount;
@@ -89,7 +90,7 @@ final class PortalRunner {
             }
         }
         PreparedSql sql = requireNonNull(portal.statement.sql());
-        if (schemaChange == null && portal.isLastOfRequest) {
+        if (schemaChange == null && portal.isAloneInTransaction) {
             schemaChange = OnlineSchemaChange.create(sql, context, block);
         }
         if (schemaChange != null) {

@@ -289,15 +289,18 @@ final class SessionCommands {
     }
 
     private String declareCursor(DeclareCursor declaration, Portal portal, ReadMode mode) {
-        if (declaration.withHold()) {
-            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD");
-        }
         PreparedSql query = requireNonNull(portal.statement.sql());
+        if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
+            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
+        }
         Portal cursor = preparer.createPortal(
                 new PreparedStatement(query, null, query.getParameterTypes(), 0), portal.parameters, Formats.TEXT);
         cursor.setResult(block.beginStatement().execute(query, portal.parameters, mode));
         block.markResultsReceived();
         objects.addPortal(declaration.name(), cursor);
+        if (declaration.withHold()) {
+            cursor.ownTransaction = block.detachTransaction();
+        }
         return "DECLARE CURSOR";
     }
 

@@ -65,20 +65,26 @@ final class SessionObjects {
         }
     }
 
-    /** Closes the portals whose {@link Portal#savepointSequence} is at least {@code savepointSequence}. */
+    /** Closes the transaction's portals whose {@link Portal#savepointSequence} is at least {@code savepointSequence}. */
     void closePortalsSince(long savepointSequence) {
         var iterator = portals.values().iterator();
         while (iterator.hasNext()) {
             Portal portal = iterator.next();
-            if (portal.savepointSequence >= savepointSequence) {
+            if (portal.savepointSequence >= savepointSequence && portal.ownTransaction == null) {
                 iterator.remove();
                 portal.close();
             }
         }
     }
 
-    void closeAllPortals() {
+    /** Closes the portals that end with the transaction. */
+    void closeTransactionPortals() {
         closePortalsSince(0);
+    }
+
+    void closeAllPortals() {
+        portals.values().forEach(Portal::close);
+        portals.clear();
     }
 
     private static void checkCount(String name, int count, String limitName, int limit) {

@@ -88,8 +88,8 @@ final class TransactionBlock {
     /** Returns whether a statement that starts now, and is the last of its request, is a transaction of its own. */
     boolean canCommitInParts() {
         return state == State.IMPLICIT
-                && !getTransaction().hasSnapshot()
-                && getTransaction().getOptions().requestId() == null;
+                && (transaction == null || !transaction.hasSnapshot())
+                && context.settings.getValues().get(Setting.REQUEST_ID).isEmpty();
     }
 
     long getSavepointSequence() {
@@ -113,6 +113,13 @@ final class TransactionBlock {
     Transaction beginStatement() {
         hasAttemptedStatement = true;
         return getTransaction();
+    }
+
+    /** Hands the engine's transaction, which has only read, to the caller. Later statements get a new one. */
+    Transaction detachTransaction() {
+        Transaction detached = getTransaction();
+        transaction = null;
+        return detached;
     }
 
     /** Refuses a change of the settings that comes too late for the transaction that it is meant for. */
@@ -189,7 +196,7 @@ final class TransactionBlock {
     @Nullable
     Suspension commit(ReadMode mode) {
         if (outcome == null) {
-            objects.closeAllPortals();
+            objects.closeTransactionPortals();
             if (transaction == null) {
                 endTransaction(true);
                 return null;
@@ -236,7 +243,7 @@ final class TransactionBlock {
     }
 
     void rollback() {
-        objects.closeAllPortals();
+        objects.closeTransactionPortals();
         if (transaction != null) {
             transaction.rollback();
         }
@@ -317,6 +324,7 @@ final class TransactionBlock {
 
     void close() {
         rollback();
+        objects.closeAllPortals();
         connection.close();
     }
 }
