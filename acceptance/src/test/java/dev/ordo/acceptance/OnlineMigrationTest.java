@@ -10,6 +10,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -161,6 +166,27 @@ class OnlineMigrationTest {
 
             assertThat(listMembers(connection, "failing")).containsExactly("failing_pkey");
             execute(connection, "INSERT INTO failing VALUES (0, -1, NULL)");
+        }
+    }
+
+    @Test
+    void createsSameTableAtAllSitesAtOnce() throws Exception {
+        List<Integer> sites = cluster.getCluster().getSiteIds();
+        CyclicBarrier start = new CyclicBarrier(sites.size());
+        List<Callable<List<String>>> tasks = sites.stream()
+                .<Callable<List<String>>>map(site -> () -> {
+                    try (Connection connection = connectStrictly(site)) {
+                        execute(connection, "SELECT count(*) FROM pg_class");
+                        start.await();
+                        execute(connection, "CREATE TABLE IF NOT EXISTS shared (id int PRIMARY KEY)");
+                        return listMembers(connection, "shared");
+                    }
+                })
+                .toList();
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<List<String>> members : executor.invokeAll(tasks)) {
+                assertThat(members.get()).containsExactly("shared_pkey");
+            }
         }
     }
 

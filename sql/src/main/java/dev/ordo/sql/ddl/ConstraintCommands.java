@@ -69,7 +69,8 @@ final class ConstraintCommands {
                 Table current = context.getTable(table.oid());
                 new ColumnCommands(context).setNotNull(current, current.getColumn(columnId), true);
             }
-            if (!index.isReadable() && !context.support.hasMoreRowsThan(table, MAX_CLUSTERING_ROW_COUNT)) {
+            if (!index.isReadable()
+                    && !context.support.withUnrecordedReads().hasMoreRowsThan(table, MAX_CLUSTERING_ROW_COUNT)) {
                 cluster(context.getTable(table.oid()), index);
                 return;
             }
@@ -105,16 +106,25 @@ final class ConstraintCommands {
                 && constraint instanceof TableConstraint.Check definition
                 && DdlContext.getColumnNames(definition.condition()).equals(List.of(column.name()))) {
             CheckConstraint check = defineCheck(table, definition);
-            if (!context.isEmpty(table)) {
-                @Nullable Object[] row = new Object[table.columns().size()];
-                row[row.length - 1] = column.missingValue() == null
-                        ? null
-                        : TextFormat.parse(column.type(), column.missingValue(), context.execution);
-                new RowValidator(context, table).requireCheck(check).checkRow(row);
-            }
+            checkUniformValue(table, column, check);
             context.editor.put(table.withMember(check.markComplete()));
         } else {
             addConstraint(table, constraint);
+        }
+    }
+
+    /** Checks the value that all rows have in the last column. It reads no row unless the value fails. */
+    private void checkUniformValue(Table table, Column column, CheckConstraint check) {
+        @Nullable Object[] row = new Object[table.columns().size()];
+        row[row.length - 1] = column.missingValue() == null
+                ? null
+                : TextFormat.parse(column.type(), column.missingValue(), context.execution);
+        try {
+            new RowValidator(context, table).requireCheck(check).checkRow(row);
+        } catch (SqlException e) {
+            if (!context.isEmpty(table)) {
+                throw e;
+            }
         }
     }
 

@@ -73,7 +73,7 @@ final class SchemaChangeCommands {
         Table table = context.getTableForChange(name);
         int maxRowCount =
                 addsPrimaryKey(statement) ? ConstraintCommands.MAX_CLUSTERING_ROW_COUNT : MAX_TRANSACTIONAL_ROW_COUNT;
-        if (!start.isForcedOnline() && !context.support.hasMoreRowsThan(table, maxRowCount)) {
+        if (!start.isForcedOnline() && !context.support.withUnrecordedReads().hasMoreRowsThan(table, maxRowCount)) {
             return DdlExecutor.execute(statement, context);
         }
         SchemaChange change = statement instanceof DdlStatement.CreateIndex create

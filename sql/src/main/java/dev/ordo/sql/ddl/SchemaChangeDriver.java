@@ -7,8 +7,8 @@ import dev.ordo.sql.error.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns one CREATE INDEX or ALTER TABLE outside a transaction block into a series of small
- * transactions. It does no I/O: the session runs each {@link #getNextStatement} as a transaction of
+ * Runs a DDL statement outside a transaction block: it repeats one that conflicts, and turns an index
+ * build or a validation into a series of small transactions. It does no I/O: the session runs each {@link #getNextStatement} as a transaction of
  * its own and reports the outcome, until there is none left.
  */
 public final class SchemaChangeDriver {
@@ -22,8 +22,11 @@ public final class SchemaChangeDriver {
     private static final int INITIAL_ROW_COUNT = 1000;
     private static final int MAX_ROW_COUNT = 10_000;
     private static final int MAX_CONSECUTIVE_FAILURES = 100;
+    /** Enough for a schema change at each site at once. Each attempt may rewrite a table. */
+    private static final int MAX_SINGLE_TRANSACTION_ATTEMPTS = 16;
 
     private enum Phase {
+        SINGLE_TRANSACTION,
         START,
         START_ONLINE,
         STEP,
@@ -34,23 +37,28 @@ public final class SchemaChangeDriver {
 
     private final String statementText;
     private final String commandTag;
-    private Phase phase = Phase.START;
+    private Phase phase;
     private int changeOid;
     private int rowCount = INITIAL_ROW_COUNT;
     private int consecutiveFailureCount;
     private @Nullable SqlException error;
 
-    private SchemaChangeDriver(String statementText, String commandTag) {
+    private SchemaChangeDriver(String statementText, DdlStatement statement) {
+        this.phase = SchemaChangeCommands.findOnlineTarget(statement) != null ? Phase.START : Phase.SINGLE_TRANSACTION;
         this.statementText = statementText;
-        this.commandTag = commandTag;
+        this.commandTag = DdlExecutor.getCommandTag(statement);
     }
 
-    /** Returns a driver for {@code parsed}, or null if that always runs as a single transaction. */
+    /** Returns a driver for {@code parsed}, or null if the session runs it as it runs any statement. */
     public static @Nullable SchemaChangeDriver create(ParsedStatement parsed) {
-        return parsed.statement() instanceof DdlStatement statement
-                        && SchemaChangeCommands.findOnlineTarget(statement) != null
-                ? new SchemaChangeDriver(parsed.text(), DdlExecutor.getCommandTag(statement))
-                : null;
+        return switch (parsed.statement()) {
+            case DdlStatement.Maintenance _,
+                    DdlStatement.CreateTableAs _,
+                    DdlStatement.StartSchemaChange _,
+                    DdlStatement.AdvanceSchemaChange _ -> null;
+            case DdlStatement statement -> new SchemaChangeDriver(parsed.text(), statement);
+            default -> null;
+        };
     }
 
     static String formatPendingTag(int changeOid) {
@@ -60,6 +68,7 @@ public final class SchemaChangeDriver {
     /** Returns the statement to run and commit next, or null when the change has succeeded or failed. */
     public @Nullable String getNextStatement() {
         return switch (phase) {
+            case SINGLE_TRANSACTION -> statementText;
             case START -> START_PREFIX + statementText;
             case START_ONLINE -> START_PREFIX + "ONLINE " + statementText;
             case STEP -> "SCHEMA CHANGE STEP " + changeOid + " ROWS " + rowCount;
@@ -83,13 +92,17 @@ public final class SchemaChangeDriver {
 
     /** Reports that the statement or its commit has failed. */
     public void handleError(SqlException failure) {
-        if (isRetryable(failure) && ++consecutiveFailureCount < MAX_CONSECUTIVE_FAILURES) {
+        if (isRetryable(failure)
+                && ++consecutiveFailureCount
+                        < (phase == Phase.SINGLE_TRANSACTION
+                                ? MAX_SINGLE_TRANSACTION_ATTEMPTS
+                                : MAX_CONSECUTIVE_FAILURES)) {
             phase = phase == Phase.START ? Phase.START_ONLINE : phase;
             rowCount = Math.max(1, rowCount / 4);
         } else if (phase == Phase.CANCEL) {
             phase = Phase.DONE; // The change expires.
         } else {
-            error = failure.withPosition(0);
+            error = phase == Phase.SINGLE_TRANSACTION ? failure : failure.withPosition(0);
             consecutiveFailureCount = 0;
             phase = changeOid == 0 ? Phase.DONE : Phase.CANCEL;
         }
