@@ -3,7 +3,7 @@ package dev.ordo.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.cli.cluster.DelayMatrix;
-import dev.ordo.cli.faults.FaultTest;
+import dev.ordo.cli.faults.FaultTestRun;
 import dev.ordo.cli.faults.Scenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,10 +19,10 @@ class FaultToleranceTest {
                 Scenario.OLD_DISK,
                 Scenario.WIPE_DISKS,
                 Scenario.KILL_ALL);
-        try (var sites = TestCluster.start(DelayMatrix.createDefault(3), FaultTest.CLUSTER_SETTINGS)) {
-            var plan = new FaultTest.Plan(scenarios, 1, 50, 2, 1);
-            var test =
-                    new FaultTest(sites.getCluster(), plan, sites.getDirectory().resolve("history"), System.out);
+        try (var sites = TestCluster.start(DelayMatrix.createDefault(3), FaultTestRun.CLUSTER_SETTINGS)) {
+            var plan = new FaultTestRun.Plan(scenarios, 1, 50, 2, 1);
+            var test = new FaultTestRun(
+                    sites.getCluster(), plan, sites.getDirectory().resolve("history"), System.out);
             assertThat(test.run()).isEmpty();
         }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the list-append workload until it is closed, and writes each attempt to a file. */
 public final class Recorder implements AutoCloseable {
@@ -51,13 +52,14 @@ public final class Recorder implements AutoCloseable {
         int site = settings.firstSite();
         for (Endpoint endpoint : settings.endpoints()) {
             String client = "local-" + recording.createId();
+            var lastCommittedKey = new AtomicLong();
             for (int index = 0; index < POLLING_MODES.size() + settings.clientCount(); index++) {
                 var session = new RecordingSession(recording, endpoint, site, client);
                 connectTasks.add(session::open);
                 workers.add(
                         index < POLLING_MODES.size()
-                                ? new PollingWorker(recording, session, POLLING_MODES.get(index))
-                                : new SiteWorker(recording, session));
+                                ? new PollingWorker(recording, session, POLLING_MODES.get(index), lastCommittedKey)
+                                : new SiteWorker(recording, session, lastCommittedKey));
             }
             site++;
         }

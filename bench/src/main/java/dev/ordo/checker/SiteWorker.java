@@ -6,6 +6,7 @@ import dev.ordo.checker.Step.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A client that stays at one site and runs random transactions. */
 final class SiteWorker implements Worker {
@@ -19,8 +20,11 @@ final class SiteWorker implements Worker {
 
     private final Recording recording;
     private final RecordingSession session;
+    /** Shared by all connections of the client. */
+    private final AtomicLong lastCommittedKey;
 
-    SiteWorker(Recording recording, RecordingSession session) {
+    SiteWorker(Recording recording, RecordingSession session, AtomicLong lastCommittedKey) {
+        this.lastCommittedKey = lastCommittedKey;
         this.recording = recording;
         this.session = session;
     }
@@ -49,7 +53,9 @@ final class SiteWorker implements Worker {
                 steps.add(1, recording.createAppend(Kind.DISCARDED_APPEND, Recording.chooseKey(keyCount)));
             }
         }
-        session.execute(attempt, steps);
+        if (session.execute(attempt, steps).isAcknowledgedUpdate()) {
+            steps.stream().filter(Step::isAppend).forEach(step -> lastCommittedKey.set(step.key()));
+        }
     }
 
     @Override

@@ -80,9 +80,9 @@ public final class FaultTestCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
-        var plan = new FaultTest.Plan(createSchedule(), seed, updateRate, clientCount, inFlightCount);
+        var plan = new FaultTestRun.Plan(createSchedule(), seed, updateRate, clientCount, inFlightCount);
         Path directory = keptDirectory != null ? keptDirectory : Files.createTempDirectory("ordo-fault-test-");
-        var allSettings = new HashMap<>(FaultTest.CLUSTER_SETTINGS);
+        var allSettings = new HashMap<>(FaultTestRun.CLUSTER_SETTINGS);
         allSettings.putAll(settings);
         var layout = ClusterLayout.of(FreePorts.findBasePort(), DelayMatrix.createDefault(siteCount));
         LocalCluster cluster = LocalCluster.create(directory, layout, PrivateFiles.generatePassword(), allSettings);
@@ -97,7 +97,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                 }
             }
             cluster.start();
-            failures = new FaultTest(cluster, plan, directory.resolve("history"), System.out).run();
+            failures = new FaultTestRun(cluster, plan, directory.resolve("history"), System.out).run();
         } finally {
             shutDown(cluster);
             Runtime.getRuntime().removeShutdownHook(cleanup);

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs scenarios on a started cluster under the history workload and the rail workload, and then checks both. */
-public final class FaultTest {
+public final class FaultTestRun {
     /** A short log and a slow copy make state transfers happen, and last long enough to be hit. */
     public static final Map<String, String> CLUSTER_SETTINGS =
             Map.of(Setting.LOG_RETENTION.key(), "32MB", Setting.TRANSFER_RATE.key(), "8MB");
@@ -44,7 +44,7 @@ public final class FaultTest {
     private final PrintStream output;
     private final List<String> failures = new ArrayList<>();
 
-    public FaultTest(LocalCluster cluster, Plan plan, Path resultDirectory, PrintStream output) throws IOException {
+    public FaultTestRun(LocalCluster cluster, Plan plan, Path resultDirectory, PrintStream output) throws IOException {
         this.cluster = cluster;
         this.plan = plan;
         this.resultDirectory = resultDirectory;
