@@ -51,6 +51,9 @@ final class Election {
     /** Since when a majority has been willing to vote for this site, or 0. */
     private long preVotedNanos;
 
+    /** The last view whose sequencer this site has known, or the view in which it started. */
+    private long decidedView;
+
     private int previousRank;
     private long randomDelayNanos;
     private @Nullable Handover handover;
@@ -62,6 +65,7 @@ final class Election {
         this.log = log;
         this.disk = disk;
         this.vote = vote;
+        this.decidedView = vote.view();
     }
 
     Vote getVote() {
@@ -151,6 +155,7 @@ final class Election {
         }
         role = Role.FOLLOWER;
         sequencerId = peer.id;
+        decidedView = view;
         failedCampaignCount = 0;
         reason = View.Reason.SEQUENCER_TIMEOUT;
         return true;
@@ -226,6 +231,7 @@ final class Election {
         if (reason == View.Reason.FORCED || log.isMajority(grantSet | SiteSet.of(site.id))) {
             role = Role.SEQUENCER;
             sequencerId = site.id;
+            decidedView = vote.view();
             electedNanos = site.getNowNanos();
             failedCampaignCount = 0;
             return true;
@@ -296,8 +302,8 @@ final class Election {
             previousRank = rank;
             randomDelayNanos = site.random.nextLong(turnNanos);
         }
-        // After a failure the sites may disagree on the ranks, so each turn gets a random part.
-        long delayNanos = failedCampaignCount > 0
+        // After a failed election the sites may disagree on the ranks, so each turn gets a random part.
+        long delayNanos = vote.view() > decidedView
                 ? 2L * rank * turnNanos + randomDelayNanos
                 : rank * turnNanos + (rank == MAX_RANK ? randomDelayNanos : 0);
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
