@@ -1,11 +1,9 @@
 package dev.ordo.session.client;
 
 import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
@@ -77,7 +75,7 @@ public final class ClientSession implements AutoCloseable {
         }
         start(false, mode -> {
             StatementPreparer.checkInlineLength(text.length(), mode);
-            List<ParsedStatement> statements = Parser.parseScript(text);
+            List<ScriptStatement> statements = ScriptStatement.split(text);
             if (statements.size() > 1) {
                 throw new SqlException(
                         SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");

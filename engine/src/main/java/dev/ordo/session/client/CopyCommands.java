@@ -66,7 +66,7 @@ final class CopyCommands {
 
     private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {
         PreparedSql query = copy.query() != null
-                ? preparer.prepareSql(copy.query(), List.of(), mode)
+                ? preparer.prepareSql(ScriptStatement.of(copy.query()), List.of(), mode)
                 : block.getTransaction().prepare(createTableQuery(copy), List.of(), mode);
         if (!query.returnsRows()) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");

@@ -232,7 +232,7 @@ final class SessionCommands {
         List<@Nullable SqlType> types = new ArrayList<>();
         prepare.parameterTypes()
                 .forEach(name -> types.add(context.engine.getCatalog().getType(name, searchPath)));
-        objects.addStatement(prepare.name(), preparer.prepare(prepare.statement(), types, mode));
+        objects.addStatement(prepare.name(), preparer.prepare(ScriptStatement.of(prepare.statement()), types, mode));
         return "PREPARE";
     }
 

@@ -1,7 +1,5 @@
 package dev.ordo.session.client;
 
-import dev.ordo.sql.ast.ParsedStatement;
-import dev.ordo.sql.parser.Parser;
 import dev.ordo.storage.ReadMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +11,7 @@ final class SimpleQuery {
     private final TransactionBlock block;
     private final StatementPreparer preparer;
     private final PortalRunner runner;
-    private @Nullable List<ParsedStatement> statements;
+    private @Nullable List<ScriptStatement> statements;
     private int statementIndex;
     private @Nullable Portal portal;
 
@@ -37,7 +35,7 @@ final class SimpleQuery {
             StatementPreparer.checkInlineLength(text.length(), mode);
         }
         if (statements == null) {
-            statements = Parser.parseScript(text);
+            statements = ScriptStatement.split(text);
             if (statements.isEmpty()) {
                 writer.writeEmptyQueryResponse();
             }
@@ -58,7 +56,7 @@ final class SimpleQuery {
         return null;
     }
 
-    private @Nullable Suspension runStatement(ParsedStatement parsed, boolean isLast, ReadMode mode) {
+    private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, ReadMode mode) {
         if (portal == null) {
             Suspension suspension = preparer.awaitSite(parsed);
             if (suspension != null) {

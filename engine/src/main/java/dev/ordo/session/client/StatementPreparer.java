@@ -3,7 +3,6 @@ package dev.ordo.session.client;
 import dev.ordo.session.client.settings.Setting;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -58,21 +57,21 @@ final class StatementPreparer {
 
     /** Returns null if {@code parsed} can be prepared now. */
     @Nullable
-    Suspension awaitSite(ParsedStatement parsed) {
-        block.checkNotFailed(parsed.statement());
-        return parsed.statement() instanceof SessionStatement command
-                        && !(command instanceof SessionStatement.DeclareCursor)
+    Suspension awaitSite(ScriptStatement parsed) {
+        block.checkNotFailed(parsed.command());
+        return parsed.command() != null && !(parsed.command() instanceof SessionStatement.DeclareCursor)
                 ? null
                 : block.awaitSite();
     }
 
-    PreparedStatement prepare(ParsedStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
-        if (!(parsed.statement() instanceof SessionStatement command)) {
+    PreparedStatement prepare(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
+        SessionStatement command = parsed.command();
+        if (command == null) {
             PreparedSql sql = prepareSql(parsed, declaredTypes, mode);
             return new PreparedStatement(sql, null, sql.getParameterTypes(), parsed.offset());
         }
         if (command instanceof SessionStatement.DeclareCursor declaration) {
-            PreparedSql query = prepareSql(declaration.query(), declaredTypes, mode);
+            PreparedSql query = prepareSql(ScriptStatement.of(declaration.query()), declaredTypes, mode);
             return new PreparedStatement(
                     query,
                     command,
@@ -84,7 +83,7 @@ final class StatementPreparer {
         return new PreparedStatement(null, command, parameterTypes, 0);
     }
 
-    PreparedSql prepareSql(ParsedStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
+    PreparedSql prepareSql(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {
         try {
             return block.getTransaction().prepare(parsed.text(), declaredTypes, mode);
         } catch (SqlException e) {

@@ -7,7 +7,6 @@ import dev.ordo.session.client.settings.SessionSettings;
 import dev.ordo.session.client.settings.Setting;
 import dev.ordo.session.client.settings.SettingValues;
 import dev.ordo.sql.ast.SessionStatement;
-import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
@@ -170,7 +169,7 @@ final class TransactionBlock {
     }
 
     /** Throws if the block has failed, unless {@code statement} can end that state. */
-    void checkNotFailed(@Nullable Statement statement) {
+    void checkNotFailed(@Nullable SessionStatement statement) {
         if (state == State.FAILED
                 && !(statement instanceof SessionStatement.Commit
                         || statement instanceof SessionStatement.Rollback
