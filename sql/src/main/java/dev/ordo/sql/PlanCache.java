@@ -29,9 +29,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +40,7 @@ final class PlanCache implements StatementRunner {
     /** The bound on the cached plans of one catalog, in characters of text; a plan takes about 30 bytes for each. */
     private static final int MAX_WEIGHT = 1 << 20;
 
+    private static final int MAX_ROUTINE_COUNT = 2000;
     private static final int WEIGHT_PER_STATEMENT = 200;
 
     /** Longer statements are rarely repeated, so they are not cached. */
@@ -63,6 +62,9 @@ final class PlanCache implements StatementRunner {
         }
     }
 
+    /** A routine keeps one plan for each statement, so callers whose plans differ need their own copies. */
+    private record RoutineKey(int oid, String roleName, List<String> searchPath) {}
+
     private sealed interface TemplatePlan {
         record Usable(Statement statement, List<SqlType> parameterTypes, StatementPlan plan) implements TemplatePlan {}
 
@@ -73,7 +75,7 @@ final class PlanCache implements StatementRunner {
             Environment environment,
             Cache<Key, CachedStatement> statements,
             Cache<Key, TemplatePlan> templates,
-            Map<Integer, CompiledRoutine> routines) {}
+            Cache<RoutineKey, CompiledRoutine> routines) {}
 
     private final SqlEngine engine;
     private final SiteObjects siteObjects;
@@ -107,8 +109,14 @@ final class PlanCache implements StatementRunner {
                 return known.get(i);
             }
         }
-        Generation generation =
-                new Generation(createEnvironment(catalog), createCache(), createCache(), new ConcurrentHashMap<>());
+        Generation generation = new Generation(
+                createEnvironment(catalog),
+                createCache(),
+                createCache(),
+                Caffeine.newBuilder()
+                        .executor(Runnable::run)
+                        .maximumSize(MAX_ROUTINE_COUNT)
+                        .build());
         // Of two threads that race here, one loses its cached plans and nothing else.
         generations = Stream.concat(Stream.of(generation), known.stream())
                 .limit(MAX_CATALOG_COUNT)
@@ -258,7 +266,9 @@ final class PlanCache implements StatementRunner {
         CompiledRoutine compiled = routine.equals(catalog.findObject(routine.oid()))
                 ? getGeneration(catalog)
                         .routines
-                        .computeIfAbsent(routine.oid(), _ -> new CompiledRoutine(routine, catalog, this::plan))
+                        .get(
+                                new RoutineKey(routine.oid(), execution.getRoleName(), execution.getSearchPath()),
+                                _ -> new CompiledRoutine(routine, catalog, this::plan))
                 : new CompiledRoutine(routine, catalog, this::plan);
         return compiled.call(resultType, arguments, execution);
     }

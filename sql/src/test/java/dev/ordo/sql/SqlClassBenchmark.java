@@ -18,6 +18,10 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SqlClassBenchmark {
     private static final int ROUND_COUNT = 5;
     private static final long ROUND_NANOS = 300_000_000;
+
+    /** The pause after the load, in which compactions and checkpoints finish. */
+    private static final long SETTLE_MILLIS = 20_000;
+
     private static final int LOAD_BATCH_SIZE = 20_000;
 
     private static final String SCHEMA = """
@@ -45,14 +49,6 @@ public final class SqlClassBenchmark {
             correlated subquery: SELECT (SELECT sum(price) FROM booking WHERE customer_id = c.id) FROM customer c WHERE id BETWEEN ? AND ? + 9
             recursive CTE: WITH RECURSIVE r AS (SELECT id, referrer FROM customer WHERE id = ? UNION ALL SELECT c.id, c.referrer FROM customer c JOIN r ON c.id = r.referrer) SELECT * FROM r
             jsonb access: SELECT profile -> 'tier' ->> 'name' FROM customer WHERE id = ?
-            update: UPDATE customer SET name = 'renamed' WHERE id = ?
-            insert with serial and foreign key: INSERT INTO event (customer_id) VALUES (?)
-            upsert: INSERT INTO counter VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET hits = counter.hits + 1
-            UPDATE FROM: UPDATE booking b SET price = price + 1 FROM customer c WHERE c.id = b.customer_id AND c.id = ?
-            data-modifying CTE: WITH gone AS (DELETE FROM event WHERE customer_id = ? RETURNING id) INSERT INTO event (customer_id) SELECT ? FROM gone
-            PL/pgSQL read and update: SELECT move(?)
-            PL/pgSQL loop of 10,000: SELECT spin(10000)
-            update of 500 rows: UPDATE booking SET price = price + 1 WHERE id >= ? AND id < ? + 500
             count of all rows: SELECT count(*) FROM booking
             filter on all rows: SELECT count(*) FROM booking WHERE note LIKE '%77%'
             GROUP BY on all rows: SELECT customer_id % 100, sum(price) FROM booking GROUP BY 1
@@ -62,17 +58,27 @@ public final class SqlClassBenchmark {
             join of all rows without index: SELECT count(*) FROM customer a JOIN customer b ON a.referrer + 1 = b.referrer
             NOT EXISTS on all rows: SELECT count(*) FROM customer c WHERE NOT EXISTS (SELECT FROM booking WHERE customer_id = c.id AND price > 90)
             EXCEPT on all rows: SELECT count(*) FROM (SELECT customer_id FROM booking EXCEPT SELECT referrer FROM customer) x
-            window on all rows: SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY region ORDER BY name) n FROM customer) x""";
+            window on all rows: SELECT max(n) FROM (SELECT rank() OVER (PARTITION BY region ORDER BY name) n FROM customer) x
+            update: UPDATE customer SET name = 'renamed' WHERE id = ?
+            insert with serial and foreign key: INSERT INTO event (customer_id) VALUES (?)
+            upsert: INSERT INTO counter VALUES (?, 1) ON CONFLICT (id) DO UPDATE SET hits = counter.hits + 1
+            UPDATE FROM: UPDATE booking b SET price = price + 1 FROM customer c WHERE c.id = b.customer_id AND c.id = ?
+            data-modifying CTE: WITH gone AS (DELETE FROM event WHERE customer_id = ? RETURNING id) INSERT INTO event (customer_id) SELECT ? + 0 * count(*) FROM gone
+            PL/pgSQL read and update: SELECT move(?)
+            PL/pgSQL loop of 10,000: SELECT spin(10000)
+            update of 500 rows: UPDATE booking SET price = price + 1 WHERE id >= ? AND id < ? + 500
+            count of all rows, after the updates: SELECT count(*) FROM booking""";
 
     private SqlClassBenchmark() {}
 
-    public static void main(String[] arguments) throws SQLException {
+    public static void main(String[] arguments) throws SQLException, InterruptedException {
         int bookingCount = Integer.parseInt(arguments[2]);
         int customerCount = bookingCount / 4;
         try (Connection ordo = DriverManager.getConnection(arguments[0]);
                 Connection postgres = DriverManager.getConnection(arguments[1])) {
             load(ordo, customerCount, bookingCount);
             load(postgres, customerCount, bookingCount);
+            Thread.sleep(SETTLE_MILLIS);
             System.out.println("| class | Ordo, µs | PostgreSQL, µs | ratio |\n| --- | ---: | ---: | ---: |");
             for (String line : CLASSES.lines().toList()) {
                 List<String> parts = Splitter.on(": ").limit(2).splitToList(line);
