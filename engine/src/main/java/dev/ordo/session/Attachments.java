@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attachments {
     private static final int PROGRESS_FORMAT_VERSION = 1;
+    private static final int PROGRESS_BYTES = 1 + Long.BYTES;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A client is detached after one to two such periods without a transaction at this site. */
@@ -238,10 +239,11 @@ final class Attachments {
         }
     }
 
+    /** Ignores a message of another format: commits then wait for the sender's lease instead. */
     void handleProgress(int peerSiteId, byte[] message) {
-        ByteReader in = new ByteReader(message);
-        if (in.readByte() == PROGRESS_FORMAT_VERSION) {
-            appliedSeqnoBySite.accumulateAndGet(peerSiteId, in.readVarLong(), Math::max);
+        if (message.length == PROGRESS_BYTES && message[0] == PROGRESS_FORMAT_VERSION) {
+            appliedSeqnoBySite.accumulateAndGet(
+                    peerSiteId, new ByteReader(message, 1, Long.BYTES).readLong(), Math::max);
             releaseWaiters(peerSiteId, scheduler.getNanoTime());
         }
     }
@@ -306,9 +308,9 @@ final class Attachments {
     }
 
     private static byte[] encodeProgress(long appliedSeqno) {
-        return new ByteWriter(16)
+        return new ByteWriter(PROGRESS_BYTES)
                 .writeByte(PROGRESS_FORMAT_VERSION)
-                .writeVarLong(appliedSeqno)
+                .writeLong(appliedSeqno)
                 .toByteArray();
     }
 }

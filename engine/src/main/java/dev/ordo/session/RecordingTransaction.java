@@ -8,6 +8,7 @@ import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +65,9 @@ final class RecordingTransaction extends BufferedTransaction {
     private int statementClaimStart;
     private boolean hasUnrecordedReads;
 
-    RecordingTransaction(SiteServices site, Snapshot snapshot, ReadMode mode, boolean isReadOnly) {
-        super(snapshot, mode);
+    /** Takes over snapshot, and reads it through reader. */
+    RecordingTransaction(SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isReadOnly) {
+        super(reader, mode);
         this.site = site;
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();

@@ -59,6 +59,10 @@ public final class Transaction {
 
     private long snapshotSeqno;
     private long snapshotNanos;
+
+    /** Whether the snapshot was taken without a lease. A later lease does not make it current. */
+    private boolean isSnapshotStale;
+
     private long retainedByteCount;
     private boolean isEnded;
 
@@ -263,13 +267,14 @@ public final class Transaction {
         if (current == null) {
             current = takeSnapshot(mode);
             snapshotNanos = nowNanos;
+            isSnapshotStale = isStale;
         } else if (nowNanos - snapshotNanos > MAX_AGE_NANOS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "transaction aborted: its snapshot is older than maxAgeSeconds=%d; split the transaction"
                             .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
         }
-        if (isStale) {
+        if (isStale || isSnapshotStale) {
             context.setStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
         }
         return current;
@@ -277,6 +282,7 @@ public final class Transaction {
 
     private RecordingTransaction takeSnapshot(ReadMode mode) {
         byte[] requestKey = getRequestKey();
+        boolean isConfirmed = site.lease.hasHeldLease() || options.minSeqno() == UnconfirmedSnapshot.ANY_SEQNO;
         Snapshot snapshot = site.store.acquireSnapshot();
         try {
             SqlException refusal = requestKey == null ? null : RequestTable.findRefusal(snapshot, requestKey, mode);
@@ -288,7 +294,8 @@ public final class Transaction {
             throw e;
         }
         snapshotSeqno = snapshot.getSeqno();
-        recording = new RecordingTransaction(site, snapshot, mode, options.isReadOnly());
+        recording = new RecordingTransaction(
+                site, snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode, options.isReadOnly());
         return recording;
     }
 

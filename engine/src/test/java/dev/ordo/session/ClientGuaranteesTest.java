@@ -165,6 +165,35 @@ class ClientGuaranteesTest {
     }
 
     @Test
+    void keepsMarkingAStaleSnapshotAfterTheSiteHasRecovered() {
+        cluster.getSite(2).setCutOff(true);
+        cluster.runFor(Duration.ofSeconds(3));
+        writer.run(INCREMENT);
+        reader.options = withConsistency(ReadConsistency.STALE);
+        reader.execute("SELECT 1");
+        cluster.getSite(2).setCutOff(false);
+        cluster.runUntil(cluster.getSite(2).engine::isCurrent);
+
+        assertThat(reader.run(READ)).containsExactly("0");
+        assertThat(reader.notices).hasSize(2);
+    }
+
+    @Test
+    void refusesStaleReadsThatMayMissOwnCommitsAfterARestart() {
+        long seqnoBeforeCommit = cluster.getSite(1).engine.getAppliedSeqno();
+        writer.run(INCREMENT);
+        cluster.getSite(1).setCutOff(true);
+        cluster.getSite(1).restartAt(seqnoBeforeCommit);
+        TestClient reconnected = cluster.connect(1, "writer");
+        reconnected.options = withConsistency(ReadConsistency.STALE);
+
+        assertThat(catchError(() -> reconnected.run(READ)).code()).isEqualTo("57P03");
+        assertThat(reconnected.run("SELECT 1")).containsExactly("1");
+        reconnected.options = new TransactionOptions(ReadConsistency.STALE, 1, null, false);
+        assertThat(reconnected.run(READ)).containsExactly("0");
+    }
+
+    @Test
     void ridesOutAShortOutage() {
         cluster.getSite(2).setCutOff(true);
         cluster.schedule(
