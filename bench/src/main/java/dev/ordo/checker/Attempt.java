@@ -44,6 +44,9 @@ final class Attempt {
     Style style = Style.AUTOCOMMIT;
     ReadMode readMode = ReadMode.SESSION;
     Outcome outcome = Outcome.ABORTED;
+    /** When the attempt's connection was opened. */
+    long connectMicros;
+
     long startMicros;
     long endMicros;
     /** The longest that the client waited for one answer. */

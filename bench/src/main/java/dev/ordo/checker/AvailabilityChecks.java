@@ -35,10 +35,12 @@ final class AvailabilityChecks {
         for (Attempt attempt : history.attempts()) {
             if (attempt.sqlState != null && !SqlStates.isExpected(attempt.sqlState)) {
                 violations.add(Check.UNEXPECTED_ERROR, attempt);
-            } else if (connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)) {
-                checkConnectedAttempt(attempt);
-            } else {
-                partitions.forEach(partition -> checkCutOffAttempt(attempt, partition));
+            } else if (!hasFoundConnectionBroken(attempt)) {
+                if (connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)) {
+                    checkConnectedAttempt(attempt);
+                } else {
+                    partitions.forEach(partition -> checkCutOffAttempt(attempt, partition));
+                }
             }
         }
         history.attempts().stream()
@@ -53,6 +55,13 @@ final class AvailabilityChecks {
                 violations.add(Check.RECOVERY, describePeriod(recovery.site(), recovery.startMicros(), durationMicros));
             }
         }
+    }
+
+    /** A client learns only at its next attempt that an earlier fault has broken its idle connection. */
+    private boolean hasFoundConnectionBroken(Attempt attempt) {
+        return SqlStates.isBrokenConnection(attempt.sqlState)
+                && attempt.longestWaitMicros <= RESPONSE_LIMIT_MICROS
+                && connectivity.hasOutageEnd(attempt.site, attempt.connectMicros, attempt.startMicros);
     }
 
     private void checkConnectedAttempt(Attempt attempt) {

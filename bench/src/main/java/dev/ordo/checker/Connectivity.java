@@ -59,6 +59,14 @@ final class Connectivity {
         return !getOutages(site).intersects(Range.closed(startMicros, endMicros));
     }
 
+    /** Returns whether a fault of the site ended in this period. */
+    boolean hasOutageEnd(int site, long startMicros, long endMicros) {
+        return recoveries.stream()
+                .anyMatch(recovery -> recovery.site() == site
+                        && recovery.startMicros() >= startMicros
+                        && recovery.startMicros() <= endMicros);
+    }
+
     Set<Range<Long>> getConnectedPeriods(int site) {
         return getOutages(site).complement().subRangeSet(period).asRanges();
     }

@@ -29,6 +29,7 @@ final class RecordingSession implements AutoCloseable {
     private @Nullable Connection connection;
     private ReadMode readMode = ReadMode.SESSION;
     private long minSeqno;
+    private long connectMicros;
     private boolean isCommitSent;
 
     RecordingSession(Recording recording, Endpoint endpoint, int site, String client) {
@@ -119,6 +120,7 @@ final class RecordingSession implements AutoCloseable {
             attempt.endMicros = HistoryClock.getMicros();
             handleError(attempt, exception);
         }
+        attempt.connectMicros = connectMicros;
         recording.write(attempt);
         return attempt;
     }
@@ -153,6 +155,7 @@ final class RecordingSession implements AutoCloseable {
     /** Connects unless connected. */
     Connection open() throws SQLException {
         if (connection == null) {
+            connectMicros = HistoryClock.getMicros();
             connection = endpoint.connect(client);
             readMode = ReadMode.SESSION;
             minSeqno = 0;

@@ -37,6 +37,11 @@ final class SqlStates {
         return sqlState != null && sqlState.startsWith("08");
     }
 
+    /** Returns whether an open connection was lost, or closed by a shutdown. */
+    static boolean isBrokenConnection(@Nullable String sqlState) {
+        return "08006".equals(sqlState) || "57P01".equals(sqlState);
+    }
+
     /** Returns whether any fault explains this answer. */
     static boolean isExpected(String sqlState) {
         return isDefiniteAbort(sqlState) || isConnectionFailure(sqlState) || INTERRUPTIONS.contains(sqlState);

@@ -199,6 +199,18 @@ class HistoryAnalysisTest {
     }
 
     @Test
+    void excusesBrokenConnectionOnlyIfItIsOlderThanFault() {
+        addFault(Effect.UNAVAILABLE, 10, 20, 1);
+        addAttempt(30, append(X, 1));
+        setList(X, 1);
+        Attempt attempt = addAttempt(500);
+        setError(attempt, "08006");
+        assertFailures();
+        attempt.connectMicros = 25_000;
+        assertFailures(Check.AVAILABILITY);
+    }
+
+    @Test
     void excusesAllSitesWithoutMajority() {
         addAttempt(0);
         setError(addAttempt(100), "57P03");
