@@ -3,6 +3,7 @@ package dev.ordo.broadcast;
 import dev.ordo.broadcast.Message.LogRequest;
 import dev.ordo.broadcast.Message.LogResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,10 @@ final class LogRepair {
     private @Nullable Peer source;
     private long nextSeqno;
     private long goalSeqno;
+    /** When the repair started, or last appended a response. */
     private long progressNanos;
+
+    private long repeatedNanos;
     private long meanEntryBytes = 1024;
     /** Whether the unstable entries did not match the last source's log, and have to be fetched again. */
     private boolean isTailUnmatched;
@@ -74,6 +78,7 @@ final class LogRepair {
         Peer currentSource = source;
         if (currentSource != null) {
             if (currentSource.isConnected && site.getNanosSince(progressNanos) < 2 * site.failureTimeoutNanos) {
+                repeatOvertakenRequests(currentSource);
                 return;
             }
             avoid(currentSource);
@@ -103,7 +108,6 @@ final class LogRepair {
             return;
         }
         range.response = response;
-        progressNanos = site.getNowNanos();
         long byteCount = 0;
         for (Entry entry : entries) {
             byteCount += entry.estimateBytes();
@@ -131,6 +135,7 @@ final class LogRepair {
                 break;
             }
             ranges.pollFirstEntry();
+            progressNanos = site.getNowNanos();
             if (!appendResponse(currentSource, response)) {
                 cancel();
                 return true;
@@ -152,6 +157,22 @@ final class LogRepair {
             cancel();
         }
         return true;
+    }
+
+    /** A range that is unanswered while a later one is answered was probably lost, and holds up all the others. */
+    private void repeatOvertakenRequests(Peer peer) {
+        if (site.getNanosSince(Math.max(progressNanos, repeatedNanos)) < site.failureTimeoutNanos / 2) {
+            return;
+        }
+        repeatedNanos = site.getNowNanos();
+        boolean isOvertaken = false;
+        for (Map.Entry<Long, Range> pending : ranges.descendingMap().entrySet()) {
+            if (pending.getValue().response != null) {
+                isOvertaken = true;
+            } else if (isOvertaken) {
+                peers.send(peer, Channel.CONTROL, new LogRequest(pending.getKey(), pending.getValue().lastSeqno));
+            }
+        }
     }
 
     private boolean canServe(Peer peer) {

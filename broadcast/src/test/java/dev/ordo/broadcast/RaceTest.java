@@ -96,6 +96,20 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     }
 
     @Test
+    void repeatsLostLogRequestWhileLaterOnesAreAnswered() {
+        receive(2, createOrder(1, 9, new Rejoin(4, 1)));
+        peerPositions[2] = new LogPosition(1, 9);
+        exchangeHeartbeats(150);
+        peerPositions[2] = new LogPosition(1, 10);
+        exchangeHeartbeats(10);
+        assertThat(takeMessages(LogRequest.class)).containsExactly(new LogRequest(2, 9), new LogRequest(10, 10));
+
+        receive(2, new LogResponse(1, 1, 10, List.of(new Entry(10, 1, 0, new Rejoin(5, 1)))));
+        exchangeHeartbeats(250);
+        assertThat(takeMessages(LogRequest.class)).containsExactly(new LogRequest(2, 9));
+    }
+
+    @Test
     void countsOnlyAcksOfOneView() {
         receive(3, createOrder(2, 2, createView(1, 3)));
         sync(lastWriteId);
