@@ -18,18 +18,19 @@ bandwidth limit, which flatters the relay. Traffic excludes TCP and TLS headers.
 | origins | 0.1% | yes | 126 | 220 | 304 | 83 | 73 |
 | relay | 0.1% | yes | 112 | 222 | 350 | 586 | 9 |
 | origins, second copy always | 0.1% | yes | 126 | 185 | 220 | 84 | 80 |
-| **origins, second copy after a late payload** | 0.1% | yes | 126 | 191 | 220 | 83 | 79 |
+| origins, second copy after a late payload | 0.1% | yes | 126 | 191 | 220 | 83 | 79 |
 | origins | 1% | yes | 209 | 452 | 524 | 240 | 80 |
 | relay | 1% | yes | 145 | 395 | 481 | 583 | 13 |
-| **origins, second copy after a late payload** | 1% | yes | 211 | 358 | 432 | 310 | 89 |
+| origins, second copy after a late payload | 1% | yes | 211 | 358 | 432 | 310 | 89 |
 
 The relay has the better median under loss, because a site depends on one payload stream and not on eight. It needs eight
 times the bandwidth at the sequencer, far beyond the budget of 100 Mbit/s, so it is off by default.
 
 Protecting the control messages left both designs at a p99 of 220 ms. The cause is the stream from the origin to the
 sequencer: no peer can repair it, because the sequencer does not know what it lacks. A second copy on another connection
-gained 35 ms at p99 and 85 ms at p99.9, for a tenth more traffic. An origin sends it only for a minute after it has seen a
-late payload, so a clean network pays nothing. The relay was not measured with the second copy.
+gained 35 ms at p99 and 85 ms at p99.9, for a tenth more traffic. The relay was not measured with it.
 
-What remains is a site's wait for a missing payload: 5 ms, and the round trip to its nearest peer of 40 to 56 ms. That puts
-the floor of this design near 170 ms. Going lower needs forward error correction on the payload streams.
+The second copy is in commit d7dc26b, and was removed again. An origin sent it only for a minute after a late payload, and
+the guess was that a clean network would then pay nothing. On real machines CPU jitter kept it on nearly all the time, at
+0.12 to 0.15 core at the sequencer. Meanwhile the transport had gained datagrams with parity, which repair every payload
+stream, not only the one to the sequencer. [packet-loss.md](packet-loss.md) has those figures from real machines.

@@ -53,7 +53,7 @@ public record BroadcastSettings(
         return failureTimeoutNanos / 8;
     }
 
-    /** Returns the size at which an order message, a log response or a disk read is closed. */
+    /** Returns the size at which an order message or a log response is closed. */
     int getMaxBatchBytes() {
         return Math.clamp(maxInFlightBytes / 16, 1, 1 << 20);
     }

@@ -6,6 +6,6 @@ public enum Channel {
     CONTROL,
     /** The live stream of payloads. */
     PAYLOAD,
-    /** Log entries for a site that catches up, and second copies of payloads. */
+    /** Log entries for a site that catches up, and payloads that it has asked for. */
     CATCH_UP
 }

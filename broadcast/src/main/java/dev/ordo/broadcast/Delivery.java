@@ -5,6 +5,8 @@ import java.util.List;
 
 /** Passes the log to the {@link DeliveryListener} at its pace, until a state transfer begins. */
 final class Delivery {
+    private static final int MAX_READ_BYTES = 4 << 20;
+
     private final LocalSite site;
     private final ReplicatedLog log;
     private final DiskQueue disk;
@@ -121,7 +123,9 @@ final class Delivery {
             return;
         }
         isReading = true;
-        disk.readEntries(optimisticSeqno + 1, log.getFirstSeqnoInMemory() - 1, entries -> {
+        int maxBytes = Math.clamp(
+                site.settings.maxUnappliedBytes() - unappliedBytes, site.settings.getMaxBatchBytes(), MAX_READ_BYTES);
+        disk.readEntries(optimisticSeqno + 1, log.getFirstSeqnoInMemory() - 1, maxBytes, entries -> {
             isReading = false;
             if (hasAppliedState) {
                 handleEntriesRead(entries);

@@ -115,9 +115,9 @@ final class DiskQueue {
         return readCallbacks.size();
     }
 
-    void readEntries(long firstSeqno, long lastSeqno, Consumer<List<Entry>> callback) {
+    void readEntries(long firstSeqno, long lastSeqno, int maxBytes, Consumer<List<Entry>> callback) {
         readCallbacks.put(++lastReadId, callback);
-        logStore.readEntries(lastReadId, firstSeqno, lastSeqno, site.settings.getMaxBatchBytes());
+        logStore.readEntries(lastReadId, firstSeqno, lastSeqno, maxBytes);
     }
 
     void handleEntriesRead(long readId, List<Entry> entries) {

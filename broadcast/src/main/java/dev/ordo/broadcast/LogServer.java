@@ -39,7 +39,11 @@ final class LogServer {
                 && firstSeqno < log.getFirstSeqnoInMemory()
                 && disk.getPendingReadCount() < MAX_PENDING_READS) {
             long lastSeqno = Math.min(request.lastSeqno(), log.getFirstSeqnoInMemory() - 1);
-            disk.readEntries(firstSeqno, lastSeqno, entries -> respond(peer, lastView, firstSeqno, entries));
+            disk.readEntries(
+                    firstSeqno,
+                    lastSeqno,
+                    site.settings.getMaxBatchBytes(),
+                    entries -> respond(peer, lastView, firstSeqno, entries));
         } else {
             respond(peer, lastView, firstSeqno, readFromMemory(request));
         }

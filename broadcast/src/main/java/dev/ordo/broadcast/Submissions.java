@@ -9,12 +9,6 @@ final class Submissions {
     /** The timeout grows by this much for each byte of the next payload, which allows for 10 MB/s. */
     private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
-    /** After a late payload, payloads are sent twice for this many failure timeouts. */
-    private static final int REDUNDANCY_TIMEOUTS = 150;
-
-    /** Larger payloads are bulk data, which is never sent twice. */
-    private static final int MAX_REDUNDANT_BYTES = 32 << 10;
-
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
@@ -32,11 +26,6 @@ final class Submissions {
     private long orderedCounter;
     /** When a payload was last ordered or resubmitted, or none was waiting. */
     private long progressNanos;
-    /** A payload whose time until it is ordered is being measured, or 0. */
-    private long sampledCounter;
-
-    private long sampledNanos;
-    private long redundantUntilNanos;
 
     Submissions(LocalSite site, Peers peers, ReplicatedLog log, PayloadPool pool, Election election) {
         this.site = site;
@@ -68,7 +57,6 @@ final class Submissions {
         unsentBytes = 0;
         sentBytes = 0;
         startsEpoch = true;
-        sampledCounter = 0;
         pool.clear(site.id);
     }
 
@@ -91,7 +79,9 @@ final class Submissions {
             unsentBytes -= byteCount;
             sentBytes += byteCount;
             sentPayloads.addLast(payload);
-            sendFirstTime(payload);
+            send(
+                    payload,
+                    site.settings.relayPayloads() ? SiteSet.of(election.getSequencerId()) : log.getRecipientSet());
         }
     }
 
@@ -104,8 +94,7 @@ final class Submissions {
         resubmittedView = election.getView();
         long previousCounter = orderedCounter;
         orderedCounter = log.getLastState().getCounter(site.id);
-        sampledCounter = isNewView ? 0 : sampledCounter;
-        detectLoss();
+
         if (sentPayloads.isEmpty()
                 || sentPayloads.getLast().counter() <= orderedCounter
                 || orderedCounter != previousCounter) {
@@ -125,37 +114,6 @@ final class Submissions {
             site.resubmittedPayloadCount += unorderedPayloads.size();
             unorderedPayloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
         }
-    }
-
-    /**
-     * One lost packet holds up a TCP connection for a round trip, and on the way to the sequencer that delays the commit.
-     * So while payloads are late, the sequencer gets a copy on a second connection (journal/payload-dissemination.md).
-     */
-    private void sendFirstTime(Payload payload) {
-        long sequencerSet = SiteSet.of(election.getSequencerId());
-        send(payload, site.settings.relayPayloads() ? sequencerSet : log.getRecipientSet());
-        if (payload.data().length > MAX_REDUNDANT_BYTES) {
-            sampledCounter = 0; // Its transfer may delay the sample.
-            return;
-        }
-        if (site.getNowNanos() < redundantUntilNanos) {
-            peers.sendToAll(sequencerSet, Channel.CATCH_UP, new Submission(payload));
-        }
-        if (sampledCounter == 0) {
-            sampledCounter = payload.counter();
-            sampledNanos = site.getNowNanos();
-        }
-    }
-
-    private void detectLoss() {
-        if (sampledCounter == 0 || election.getSequencerId() == site.id) {
-            return;
-        }
-        long roundTripNanos = peers.get(election.getSequencerId()).estimateRoundTripNanos();
-        if (site.getNanosSince(sampledNanos) > roundTripNanos * 3 / 2 + site.failureTimeoutNanos / 20) {
-            redundantUntilNanos = site.getNowNanos() + REDUNDANCY_TIMEOUTS * site.failureTimeoutNanos;
-        }
-        sampledCounter = orderedCounter >= sampledCounter ? 0 : sampledCounter;
     }
 
     private void send(Payload payload, long recipientSet) {

@@ -140,18 +140,6 @@ class LatencyScenarioTest {
     }
 
     @Test
-    void reachesSequencerOnSecondConnectionWhenPayloadsAreLate() {
-        Scenario scenario = Scenario.start(9);
-        scenario.network.cutChannel(5, 1, Channel.PAYLOAD);
-        scenario.network.cutChannel(5, 1, Channel.CATCH_UP);
-        scenario.loop.runFor(150 * MILLISECOND);
-        scenario.network.restoreAll();
-        scenario.loop.runFor(2 * SECOND);
-        Runnable fault = () -> scenario.network.cutChannel(5, 1, Channel.PAYLOAD);
-        assertThat(scenario.measureWorstLatencyMillis(fault, 3 * SECOND, 5)).isLessThan(120);
-    }
-
-    @Test
     void fetchesMissingPayloadsFromNearPeer() {
         Scenario scenario = Scenario.start(9);
         // Site 8 is 20 ms from site 9, and 48 ms from the sequencer.
