@@ -22,7 +22,9 @@ public final class LoadGenerator {
 
     private static final double READ_POOL_SECONDS = 0.005;
     private static final int SPARE_CONNECTION_COUNT = 8;
-    private static final int CONNECT_THREAD_COUNT = 64;
+    /** More threads would starve the JIT compiler while they derive SCRAM keys in the interpreter. */
+    private static final int CONNECT_THREAD_COUNT = 8;
+
     private static final long THREAD_STACK_BYTES = 256 * 1024;
 
     private final RunSettings settings;
