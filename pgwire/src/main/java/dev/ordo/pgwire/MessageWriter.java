@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import dev.ordo.session.client.ClientSession;
 import dev.ordo.session.client.Formats;
 import dev.ordo.session.client.ResponseWriter;
 import dev.ordo.sql.ResultColumn;
@@ -293,6 +294,8 @@ final class MessageWriter implements ResponseWriter {
         writeField('t', report.tableName());
         writeField('c', report.columnName());
         writeField('n', report.constraintName());
+        // Drivers recognize a statement that they must prepare again by the name of PostgreSQL's routine.
+        writeField('R', ClientSession.isResultTypeChange(report) ? "RevalidateCachedQuery" : null);
         buffer.writeByte(0);
         endMessage(start);
     }

@@ -147,11 +147,15 @@ class JdbcTest extends SingleSiteFixture {
     @Test
     void serverPreparedStatementSurvivesASchemaChange() throws SQLException {
         try (Connection connection = connect("prepareThreshold=1");
-                PreparedStatement select = connection.prepareStatement("SELECT * FROM fares")) {
+                Connection migration = connect("");
+                PreparedStatement update = connection.prepareStatement("UPDATE fares SET id = id + 1 RETURNING *")) {
             execute(connection, "CREATE TABLE fares (id int); INSERT INTO fares VALUES (1)");
-            assertThat(readColumn(select.executeQuery(), "id")).containsExactly("1");
-            execute(connection, "ALTER TABLE fares ADD price int DEFAULT 5");
-            assertThat(readColumn(select.executeQuery(), "price")).containsExactly("5");
+            assertThat(readColumn(update.executeQuery(), "id")).containsExactly("2");
+            execute(migration, "ALTER TABLE fares ADD price int DEFAULT 5");
+            execute(connection, "SET ordo.request_id = 'fare'");
+            assertThat(readColumn(update.executeQuery(), "price")).containsExactly("5");
+            assertThat(query(migration, "SELECT ordo_resolve_request('fare') AS value"))
+                    .containsExactly("committed");
         }
     }
 

@@ -27,6 +27,8 @@ public final class ClientSession implements AutoCloseable {
         Suspension run(ReadMode mode);
     }
 
+    static final String RESULT_TYPE_CHANGE_MESSAGE = "cached plan must not change result type";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
 
     private final SessionContext context;
@@ -55,6 +57,12 @@ public final class ClientSession implements AutoCloseable {
         this.copyCommands = new CopyCommands(context, block, preparer);
         SessionCommands commands = new SessionCommands(context, objects, block, preparer, copyCommands);
         this.runner = new PortalRunner(context, block, commands, statementCount);
+    }
+
+    /** Returns whether {@code error} says that a schema change has altered a prepared statement's columns. */
+    public static boolean isResultTypeChange(SqlException error) {
+        return error.state() == SqlState.FEATURE_NOT_SUPPORTED
+                && error.getMessage().equals(RESULT_TYPE_CHANGE_MESSAGE);
     }
 
     /** Handles Query. */
@@ -339,7 +347,8 @@ public final class ClientSession implements AutoCloseable {
         runner.reset();
         copyCommands.abort(error);
         context.clearCancelRequest();
-        block.fail();
+        // pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id.
+        block.fail(isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME);
         writer.writeError(error);
         if (endsRequest) {
             writeReadyForQuery();

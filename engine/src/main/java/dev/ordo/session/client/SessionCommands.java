@@ -248,7 +248,7 @@ final class SessionCommands {
                             .formatted(types.size(), execute.arguments().size()));
         }
         if (!Objects.equals(portal.columns, preparer.getColumns(target))) {
-            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, ClientSession.RESULT_TYPE_CHANGE_MESSAGE);
         }
         @Nullable Object[] arguments = Portal.NO_PARAMETERS;
         if (!types.isEmpty()) {

@@ -250,8 +250,8 @@ final class TransactionBlock {
     }
 
     /** Handles an error: an implicit transaction ends, and a block fails. */
-    void fail() {
-        hasAttemptedStatement = true;
+    void fail(boolean keepsImplicitRequestId) {
+        hasAttemptedStatement = state != State.IMPLICIT || !keepsImplicitRequestId;
         if (state == State.IMPLICIT) {
             rollback();
             return;

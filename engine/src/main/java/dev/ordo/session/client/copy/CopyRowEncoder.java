@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of COPY TO, and passes the content of each CopyData message to a consumer. */
 public final class CopyRowEncoder {
-    private static final String ESCAPED_CHARACTERS = "\b\t\n\u000b\f\r";
+    /** The escapes of the consecutive characters from backspace to carriage return. */
     private static final String ESCAPE_LETTERS = "btnvfr";
 
     private final List<ResultColumn> columns;
@@ -115,16 +115,19 @@ public final class CopyRowEncoder {
 
     private void appendEscapedField() {
         byte[] bytes = field.array();
-        for (int index = 0; index < field.size(); index++) {
+        int length = field.size();
+        byte delimiter = options.delimiter();
+        int runStart = 0;
+        for (int index = 0; index < length; index++) {
             byte current = bytes[index];
-            if (current >= '\b' && current <= '\r') {
-                message.writeByte('\\').writeByte(ESCAPE_LETTERS.charAt(ESCAPED_CHARACTERS.indexOf(current)));
-            } else if (current == '\\' || current == options.delimiter()) {
-                message.writeByte('\\').writeByte(current);
-            } else {
-                message.writeByte(current);
+            boolean isControl = current >= '\b' && current <= '\r';
+            if (isControl || current == '\\' || current == delimiter) {
+                message.writeBytes(bytes, runStart, index - runStart).writeByte('\\');
+                message.writeByte(isControl ? ESCAPE_LETTERS.charAt(current - '\b') : current);
+                runStart = index + 1;
             }
         }
+        message.writeBytes(bytes, runStart, length - runStart);
     }
 
     private boolean needsQuotes() {
