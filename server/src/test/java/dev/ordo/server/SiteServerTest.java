@@ -11,6 +11,11 @@ import dev.ordo.server.status.SiteState;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.server.status.StatusJson;
 import dev.ordo.storage.StorageException;
+import dev.ordo.transport.Lane;
+import dev.ordo.transport.Transport;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -23,8 +28,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -146,6 +153,42 @@ class SiteServerTest {
             sites.startAll();
             assertThat(countItems(sites, 3)).isEqualTo(1);
         }
+    }
+
+    @Test
+    void survivesMalformedMessagesOfAuthenticatedPeer() throws Exception {
+        EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try (TestSites sites = new TestSites(directory, 3, Map.of());
+                Transport peer = new Transport(
+                        3,
+                        sites.getConfiguration(3).getPeerListenAddress(),
+                        sites.getConfiguration(3).loadPeerSecurity(),
+                        group.next(),
+                        (_, _, _) -> {})) {
+            sites.startSite(1);
+            sites.startSite(2);
+            sites.waitForState(1, SiteState.ACTIVE);
+            peer.putPeer(1, List.of(sites.getConfiguration(1).getPeerListenAddress()));
+            Random random = new Random(3);
+            for (int round = 0; round < 10; round++) {
+                await().atMost(TestSites.TIMEOUT).until(() -> peer.isConnected(1));
+                group.submit(() -> sendRandomMessages(peer, random)).sync();
+                assertThat(sites.getServer(1).getStatus().sites()).hasSize(3);
+            }
+            executeSql(sites, 1, "CREATE TABLE item (id int PRIMARY KEY, body text); INSERT INTO item VALUES (1)");
+            assertThat(countItems(sites, 1)).isEqualTo(1);
+        } finally {
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+
+    private static void sendRandomMessages(Transport peer, Random random) {
+        for (int count = 0; count < 500; count++) {
+            byte[] message = new byte[random.nextInt(64)];
+            random.nextBytes(message);
+            peer.send(1, List.of(Lane.values()).get(count % Lane.values().length), random.nextInt(4), message);
+        }
+        peer.flush();
     }
 
     @Test
