@@ -9,8 +9,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,14 +30,14 @@ public final class PgServer implements AutoCloseable {
 
     private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory) throws IOException {
         eventLoops = new MultiThreadIoEventLoopGroup(
-                config.ioThreadCount(), new DefaultThreadFactory("client-io"), EpollIoHandler.newFactory());
+                config.ioThreadCount(), new DefaultThreadFactory("client-io"), NioIoHandler.newFactory());
         workers = new WorkerPool(config.workerThreadCount());
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
         var _ = eventLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
         state = new ServerState(config, sessionFactory, workers);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
-                .channel(EpollServerSocketChannel.class)
+                .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
