@@ -65,6 +65,7 @@ No run showed a safety violation. These were the liveness and latency bugs.
 | 1 of the next 200,000 | After a failed election, candidates and voters used different schedules of turns | One schedule |
 | 3 of 2,000 database seeds | Caused by the fix for repair in rounds: any response counted as progress, so one lost response stalled a site for seconds. 200,000 seeds of the broadcast alone missed it, since their last phase has almost no traffic | Only appended entries count, and overtaken requests are repeated |
 | 1 of 8,000 database seeds | Delivery from disk read too little at a time to catch up | It reads what the apply stage has room for |
+| 1 of 40,000 database seeds | Three elections in a row, each waiting for its timeout | A candidate gives up as soon as it cannot win |
 | Scenario | A sequencer with a stalled disk counted its own acks when it chose a successor, so the role moved twice | It leaves itself out |
 | Scenario | A payload request ended at a peer without the payload: 244 ms | The peer passes it to the sequencer |
 | Reading the code | Voters waited for ever for a candidate whose disk had just stalled. The random faults all ended, so no seed could show it | A bounded wait. The last phase of each seed now has faults that never end |

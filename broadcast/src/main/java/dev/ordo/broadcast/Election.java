@@ -245,6 +245,9 @@ final class Election {
         if (role == Role.SEQUENCER && !site.isRecent(electedNanos) && !hasDirectMajority()) {
             resign();
         }
+        if (role == Role.CANDIDATE && reason != View.Reason.FORCED && !canStillWin()) {
+            role = Role.FOLLOWER;
+        }
         if (!isEligible) {
             ineligibleNanos = site.getNowNanos();
         }
@@ -283,6 +286,16 @@ final class Election {
             }
         }
         return false;
+    }
+
+    /** Returns whether a majority remains without the sites that are silent, have a later log, or campaign too. */
+    private boolean canStillWin() {
+        LogPosition lastPosition = log.getLastPosition();
+        return log.isMajority(grantSet
+                | peers.selectWithSelf(peer -> peer.isAlive()
+                        && !peer.lastPosition.isAfter(lastPosition)
+                        && !(peer.getStanding().view() == vote.view()
+                                && peer.getStanding().role() == Role.CANDIDATE)));
     }
 
     private boolean hasPreVotes() {
