@@ -7,11 +7,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Refuses updates before broadcast when this site cannot keep up with the order.
+ * Refuses updates before broadcast when this site, or every majority, cannot keep up with the order.
  *
  * <p>It limits the number of the site's transactions in flight to a window. While queueing delay stands above a target,
  * the window is what the site completes in its delay-free latency plus that target (Little's law). The pipeline thus
- * stays full and the queue stays short. Only local signals count, so a slow site throttles only its own clients.
+ * stays full and the queue stays short. The delay is the site's own or that of the fastest majority, so a slow
+ * minority throttles only its own clients.
  */
 final class AdmissionControl {
     private static final int MIN_WINDOW = 64;
@@ -43,10 +44,14 @@ final class AdmissionControl {
     /** The completion rate is averaged over up to this many intervals: several rounds of the pipeline. */
     private static final int RATE_INTERVAL_COUNT = 20;
 
+    /** A window is at least this fraction of the one that would keep the current rate. */
+    private static final double MIN_WINDOW_FACTOR = 0.1;
+
     /** Added to every window, so that the sites' shares converge. */
     private static final int WINDOW_INCREMENT = 16;
 
     private final Store store;
+    private final PeerProgress progress;
     private final Submitter submitter;
     private final Counters counters;
     private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -60,6 +65,8 @@ final class AdmissionControl {
     private long minLatencyNanos = Long.MAX_VALUE;
 
     private int completedCount;
+    private long localDelayNanos;
+    private long lastOpenWindowNanos;
     private final long[] completedCounts = new long[RATE_INTERVAL_COUNT];
     private final long[] intervalDurations = new long[RATE_INTERVAL_COUNT];
     private long intervalCount;
@@ -73,8 +80,9 @@ final class AdmissionControl {
     private double firstExcessDelayNanos;
     private double baseLatencyNanos = Double.MAX_VALUE;
 
-    AdmissionControl(Store store, Scheduler scheduler, Submitter submitter, Counters counters) {
+    AdmissionControl(Store store, PeerProgress progress, Scheduler scheduler, Submitter submitter, Counters counters) {
         this.store = store;
+        this.progress = progress;
         this.submitter = submitter;
         this.counters = counters;
         this.intervalStartNanos = scheduler.getNanoTime();
@@ -123,6 +131,11 @@ final class AdmissionControl {
         }
         completedCounts[(int) (intervalCount % RATE_INTERVAL_COUNT)] = completedCount;
         intervalDurations[(int) (intervalCount++ % RATE_INTERVAL_COUNT)] = elapsedNanos;
+        if (minApplyDelayNanos != Long.MAX_VALUE) {
+            long pressureDelayNanos = (long) (store.getWritePressure() / TARGET_WRITE_PRESSURE * TARGET_DELAY_NANOS);
+            localDelayNanos = Math.max(minApplyDelayNanos, pressureDelayNanos);
+            progress.setLocalDelay(localDelayNanos, nowNanos);
+        }
         if (completedCount > 0) {
             adjustWindow(nowNanos);
         }
@@ -142,26 +155,28 @@ final class AdmissionControl {
 
     /** Minimums over the interval tell a standing queue from a burst, such as the one after a pause. */
     private void adjustWindow(long nowNanos) {
-        baseLatencyNanos = Math.min((double) minLatencyNanos, baseLatencyNanos + BASE_LATENCY_DRIFT_NANOS);
-        double applyDelayNanos = minApplyDelayNanos == Long.MAX_VALUE ? 0 : minApplyDelayNanos;
-        double delayNanos = Math.max(applyDelayNanos, minLatencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
-        double pressureRatio = store.getWritePressure() / TARGET_WRITE_PRESSURE;
+        double latencyNanos = (double) minLatencyNanos;
+        double applyDelayNanos = (double) Math.max(localDelayNanos, progress.getMajorityDelayNanos(nowNanos));
+        baseLatencyNanos = Math.min(latencyNanos, baseLatencyNanos + BASE_LATENCY_DRIFT_NANOS);
+        if (window > MIN_WINDOW || applyDelayNanos > TARGET_DELAY_NANOS) {
+            lastOpenWindowNanos = nowNanos;
+        } else if (nowNanos - lastOpenWindowNanos > RECOVERY_NANOS) {
+            baseLatencyNanos = latencyNanos; // Throttling has not lowered it, so it is distance and not a queue.
+        }
+        double delayNanos = Math.max(applyDelayNanos, latencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
         boolean isThrottling = nowNanos - lastCongestionNanos < RECOVERY_NANOS;
-        if (isQueueStanding(delayNanos) || (isThrottling && delayNanos > TARGET_DELAY_NANOS) || pressureRatio > 1) {
+        if (isQueueStanding(delayNanos) || (isThrottling && delayNanos > TARGET_DELAY_NANOS)) {
             lastCongestionNanos = nowNanos;
         }
         if (!isThrottling) {
             firstRateInterval = Math.max(0, intervalCount - STEEP_INTERVAL_COUNT);
         }
-        if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
-            return;
+        if (nowNanos - lastCongestionNanos < RECOVERY_NANOS) {
+            double allowedNanos =
+                    Math.max(latencyNanos - delayNanos + TARGET_DELAY_NANOS, latencyNanos * MIN_WINDOW_FACTOR);
+            window = Math.clamp(
+                    WINDOW_INCREMENT + (long) (getCompletionsPerNano() * allowedNanos), MIN_WINDOW, MAX_WINDOW);
         }
-        double latencyNanos = (double) minLatencyNanos;
-        double allowedNanos = Math.max(0, latencyNanos - delayNanos) + TARGET_DELAY_NANOS;
-        if (pressureRatio > 1) {
-            allowedNanos = Math.min(allowedNanos, latencyNanos / pressureRatio);
-        }
-        window = Math.clamp(WINDOW_INCREMENT + (long) (getCompletionsPerNano() * allowedNanos), MIN_WINDOW, MAX_WINDOW);
     }
 
     private double getCompletionsPerNano() {

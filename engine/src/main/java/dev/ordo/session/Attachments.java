@@ -1,8 +1,6 @@
 package dev.ordo.session;
 
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.AttachmentTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
@@ -17,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +26,6 @@ import org.jspecify.annotations.Nullable;
  * that the site got before the commit has expired. Methods run on the scheduler unless they say otherwise.
  */
 final class Attachments {
-    private static final int PROGRESS_FORMAT_VERSION = 1;
-    private static final int PROGRESS_BYTES = 1 + Long.BYTES;
-    private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     /** A client is detached after one to two such periods without a transaction at this site. */
     private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -109,14 +102,12 @@ final class Attachments {
     }
 
     private final int siteId;
-    private final Store store;
-    private final Cluster cluster;
+    private final PeerProgress progress;
     private final Scheduler scheduler;
     private final Submitter submitter;
     private final Counters counters;
     private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
     private final Map<String, AttachedSites> attachedSitesByClient = new HashMap<>();
-    private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(Configuration.MAX_SITE_ID + 1);
 
     /** By site: a time after which no lease that was ordered so far is valid. */
     private final long[] leaseEndNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
@@ -127,19 +118,23 @@ final class Attachments {
     /** By site, in seqno order. */
     private final List<ArrayDeque<Waiter>> waitersBySite = new ArrayList<>();
 
-    private long nextProgressNanos;
     private long nextIdleCheckNanos;
 
-    Attachments(int siteId, Store store, Cluster cluster, Scheduler scheduler, Submitter submitter, Counters counters) {
+    Attachments(
+            int siteId,
+            Store store,
+            PeerProgress progress,
+            Scheduler scheduler,
+            Submitter submitter,
+            Counters counters) {
         this.siteId = siteId;
-        this.store = store;
-        this.cluster = cluster;
+        this.progress = progress;
         this.scheduler = scheduler;
         this.submitter = submitter;
         this.counters = counters;
-        nextProgressNanos = scheduler.getNanoTime();
-        nextIdleCheckNanos = nextProgressNanos + IDLE_PERIOD_NANOS;
-        Arrays.fill(leaseEndNanosBySite, nextProgressNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS);
+        long nowNanos = scheduler.getNanoTime();
+        nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
+        Arrays.fill(leaseEndNanosBySite, nowNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS);
         for (int id = 0; id <= Configuration.MAX_SITE_ID; id++) {
             waitersBySite.add(new ArrayDeque<>());
         }
@@ -172,11 +167,6 @@ final class Attachments {
             }
             return client.pendingAttach;
         }
-    }
-
-    /** Returns the highest seqno that the site has reported as applied, or 0. Thread-safe. */
-    long getAppliedSeqno(int peerSiteId) {
-        return peerSiteId == siteId ? store.getPublishedSeqno() : appliedSeqnoBySite.get(peerSiteId);
     }
 
     void handleAttach(String identity, int originSiteId, long seqno) {
@@ -229,37 +219,19 @@ final class Attachments {
         }
     }
 
-    /** Reports publishedSeqno at once to those of originSites, a bit set, whose commits may wait for this site. */
-    void reportProgress(long originSites, long publishedSeqno) {
+    /** Reports this site's progress at once to those of originSites, a bit set, whose commits may wait for this site. */
+    void reportProgress(long originSites) {
         for (long rest = originSites; rest != 0; rest &= rest - 1) {
             int peerSiteId = Long.numberOfTrailingZeros(rest);
             if (peerSiteId != siteId && sharedClientCountBySite[peerSiteId] > 0) {
-                cluster.sendToPeer(peerSiteId, encodeProgress(publishedSeqno));
+                progress.sendReport(peerSiteId);
             }
-        }
-    }
-
-    /** Ignores a message of another format: commits then wait for the sender's lease instead. */
-    void handleProgress(int peerSiteId, byte[] message) {
-        if (message.length == PROGRESS_BYTES && message[0] == PROGRESS_FORMAT_VERSION) {
-            appliedSeqnoBySite.accumulateAndGet(
-                    peerSiteId, new ByteReader(message, 1, Long.BYTES).readLong(), Math::max);
-            releaseWaiters(peerSiteId, scheduler.getNanoTime());
         }
     }
 
     void tick(long nowNanos) {
         for (int peerSiteId = 1; peerSiteId <= Configuration.MAX_SITE_ID; peerSiteId++) {
             releaseWaiters(peerSiteId, nowNanos);
-        }
-        if (nowNanos - nextProgressNanos >= 0) {
-            nextProgressNanos = nowNanos + PROGRESS_INTERVAL_NANOS;
-            byte[] progress = encodeProgress(store.getPublishedSeqno());
-            for (Cluster.Site peer : cluster.getSites()) {
-                if (peer.id() != siteId) {
-                    cluster.sendToPeer(peer.id(), progress);
-                }
-            }
         }
         if (nowNanos - nextIdleCheckNanos >= 0) {
             nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
@@ -285,10 +257,11 @@ final class Attachments {
         });
     }
 
-    private void releaseWaiters(int peerSiteId, long nowNanos) {
+    /** Releases the commits that the site has applied, or for which its lease has expired. */
+    void releaseWaiters(int peerSiteId, long nowNanos) {
         ArrayDeque<Waiter> waiters = waitersBySite.get(peerSiteId);
         for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
-            if (appliedSeqnoBySite.get(peerSiteId) < waiter.seqno() && nowNanos - waiter.deadlineNanos() < 0) {
+            if (progress.getAppliedSeqno(peerSiteId) < waiter.seqno() && nowNanos - waiter.deadlineNanos() < 0) {
                 return;
             }
             waiters.remove().release().run();
@@ -305,12 +278,5 @@ final class Attachments {
         for (long rest = (sites & 1L << siteId) == 0 ? 0 : sites; rest != 0; rest &= rest - 1) {
             sharedClientCountBySite[Long.numberOfTrailingZeros(rest)] += delta;
         }
-    }
-
-    private static byte[] encodeProgress(long appliedSeqno) {
-        return new ByteWriter(PROGRESS_BYTES)
-                .writeByte(PROGRESS_FORMAT_VERSION)
-                .writeLong(appliedSeqno)
-                .toByteArray();
     }
 }

@@ -146,7 +146,13 @@ public final class Engine implements AutoCloseable {
 
     /** Handles what another site gave to {@link Cluster#sendToPeer}. */
     public void handlePeerMessage(int sourceSiteId, byte[] message) {
-        site.scheduler.schedule(() -> site.attachments.handleProgress(sourceSiteId, message), 0);
+        site.scheduler.schedule(
+                () -> {
+                    long nowNanos = site.scheduler.getNanoTime();
+                    site.progress.handleReport(sourceSiteId, message, nowNanos);
+                    site.attachments.releaseWaiters(sourceSiteId, nowNanos);
+                },
+                0);
     }
 
     /** Decodes an optimistically delivered entry. Pass the result to {@link #applyEntry} or {@link #discardEntry}. */
@@ -233,7 +239,7 @@ public final class Engine implements AutoCloseable {
                 site.submitter.handlePublished(entry);
             }
         }
-        site.attachments.reportProgress(originSites, entries.getLast().getSeqno());
+        site.attachments.reportProgress(originSites);
         site.admission.handleApplyDelay(queueDelayNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }
@@ -286,6 +292,7 @@ public final class Engine implements AutoCloseable {
         long nowNanos = site.scheduler.getNanoTime();
         site.submitter.expireSubmissions(nowNanos);
         site.lease.tick(nowNanos);
+        site.progress.tick(nowNanos);
         site.attachments.tick(nowNanos);
         site.admission.tick(nowNanos);
         site.claims.tick(nowNanos);

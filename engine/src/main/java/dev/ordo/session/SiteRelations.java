@@ -56,7 +56,7 @@ final class SiteRelations {
     private static List<@Nullable Object[]> readSites(SiteServices site) {
         List<Cluster.Site> members = site.cluster.getSites();
         long[] appliedSeqnos = members.stream()
-                .mapToLong(member -> site.attachments.getAppliedSeqno(member.id()))
+                .mapToLong(member -> site.progress.getAppliedSeqno(member.id()))
                 .toArray();
         long highestSeqno = Arrays.stream(appliedSeqnos).max().orElse(0);
         List<@Nullable Object[]> rows = new ArrayList<>();

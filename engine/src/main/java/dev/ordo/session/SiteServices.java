@@ -35,6 +35,7 @@ final class SiteServices {
     final DigestMonitor digests;
     final RowIds rowIds = new RowIds();
     final LeaseKeeper lease;
+    final PeerProgress progress;
     final Attachments attachments;
     final AdmissionControl admission;
     final Claims claims;
@@ -66,8 +67,9 @@ final class SiteServices {
         submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());
         digests = new DigestMonitor(config.siteId(), cluster);
         lease = new LeaseKeeper(store, scheduler, submitter, digests, rowIds);
-        attachments = new Attachments(config.siteId(), store, cluster, scheduler, submitter, counters);
-        admission = new AdmissionControl(store, scheduler, submitter, counters);
+        progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
+        attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
+        admission = new AdmissionControl(store, progress, scheduler, submitter, counters);
         claims = new Claims(config.siteId(), store, scheduler);
         turns = new Turns(config.siteId(), scheduler, submitter);
         earlyAbort = new EarlyAbort(store, stateMachine, turns);

@@ -171,6 +171,29 @@ class ContentionTest {
     }
 
     @Test
+    void keepsAFastSiteAtThePaceOfTheMajority() {
+        cluster.getSite(2).applyNanosPerMessage = 400_000;
+        cluster.getSite(3).applyNanosPerMessage = 400_000;
+
+        offerUpdates(4, Duration.ofSeconds(3));
+        Results results = offerUpdates(4, Duration.ofSeconds(4));
+
+        assertThat(cluster.getSites())
+                .allMatch(site -> site.engine.getStatistics().cutOffRefusalCount() == 0);
+        assertThat(IntStream.of(results.commitCounts).sum()).isGreaterThan(2500 * 4 * 9 / 10);
+        assertThat(results.maxLatencyNanos[1]).isLessThan(Duration.ofMillis(500).toNanos());
+    }
+
+    @Test
+    void stopsThrottlingASiteThatHasOnlyMovedFurtherAway() {
+        offerUpdates(1, Duration.ofMillis(500));
+        cluster.getSite(3).submitDelayNanos = Duration.ofMillis(500).toNanos();
+        offerUpdates(1, Duration.ofSeconds(8));
+
+        assertThat(offerUpdates(1, Duration.ofSeconds(1)).refusalCounts).containsOnly(0);
+    }
+
+    @Test
     void throttlesOnlyTheClientsOfASlowSite() {
         cluster.getSite(3).applyNanosPerMessage = 400_000;
 

@@ -1,0 +1,87 @@
+package dev.ordo.session;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.Store;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Tells the other sites how far this one has applied the order and how far it is behind, and keeps what they tell. A
+ * message is a version byte, the applied seqno and the delay. Runs on the scheduler unless a method says otherwise.
+ */
+final class PeerProgress {
+    private static final int FORMAT_VERSION = 2;
+    private static final int MESSAGE_BYTES = 1 + 2 * Long.BYTES;
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A site's delay is ignored when its last report is older than this. */
+    private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final int siteId;
+    private final Store store;
+    private final Cluster cluster;
+    private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(Configuration.MAX_SITE_ID + 1);
+    private final long[] delayNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private final long[] reportNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private long nextReportNanos;
+
+    PeerProgress(int siteId, Store store, Cluster cluster, Scheduler scheduler) {
+        this.siteId = siteId;
+        this.store = store;
+        this.cluster = cluster;
+        this.nextReportNanos = scheduler.getNanoTime();
+    }
+
+    /** Returns the highest seqno that the site has reported as applied, or 0. Thread-safe. */
+    long getAppliedSeqno(int peerSiteId) {
+        return peerSiteId == siteId ? store.getPublishedSeqno() : appliedSeqnoBySite.get(peerSiteId);
+    }
+
+    /** Sets the delay that this site reports. */
+    void setLocalDelay(long delayNanos, long nowNanos) {
+        delayNanosBySite[siteId] = delayNanos;
+        reportNanosBySite[siteId] = nowNanos;
+    }
+
+    /** Returns the delay of the slowest site of the fastest majority, among the sites that report. */
+    long getMajorityDelayNanos(long nowNanos) {
+        List<Cluster.Site> sites = cluster.getSites();
+        return sites.stream()
+                .filter(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
+                .mapToLong(site -> delayNanosBySite[site.id()])
+                .sorted()
+                .limit(sites.size() / 2 + 1)
+                .max()
+                .orElse(0);
+    }
+
+    void sendReport(int peerSiteId) {
+        ByteWriter message = new ByteWriter(MESSAGE_BYTES).writeByte(FORMAT_VERSION);
+        message.writeLong(store.getPublishedSeqno()).writeLong(delayNanosBySite[siteId]);
+        cluster.sendToPeer(peerSiteId, message.toByteArray());
+    }
+
+    /** Ignores a message of another format: commits then wait for the sender's lease instead. */
+    void handleReport(int peerSiteId, byte[] message, long nowNanos) {
+        if (message.length == MESSAGE_BYTES && message[0] == FORMAT_VERSION) {
+            ByteReader in = new ByteReader(message, 1, MESSAGE_BYTES - 1);
+            appliedSeqnoBySite.accumulateAndGet(peerSiteId, in.readLong(), Math::max);
+            delayNanosBySite[peerSiteId] = in.readLong();
+            reportNanosBySite[peerSiteId] = nowNanos;
+        }
+    }
+
+    void tick(long nowNanos) {
+        if (nowNanos - nextReportNanos >= 0) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            for (Cluster.Site peer : cluster.getSites()) {
+                if (peer.id() != siteId) {
+                    sendReport(peer.id());
+                }
+            }
+        }
+    }
+}
