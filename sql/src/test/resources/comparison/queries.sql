@@ -177,3 +177,6 @@ SELECT 1 FROM station s LEFT JOIN heap ON true FOR UPDATE
 -- Results that are cached within a statement expire with the rows that they came from
 SELECT id, (WITH x AS (SELECT s.id + g AS v, random() FROM generate_series(0, 2) g) SELECT count(*) FROM heap h LEFT JOIN x ON x.v = h.a WHERE x.v IS NOT NULL OR h.b = 'c') FROM station s
 SELECT id, (WITH x AS (SELECT s.id + g AS v, random() FROM generate_series(0, 2) g) SELECT count(*) FROM heap WHERE EXISTS (SELECT FROM x WHERE v = a)) FROM station s
+-- Grouping and order by expressions that resemble the select list
+SELECT origin + 1 FROM trip GROUP BY origin + 1 HAVING origin + 1 IN (SELECT a FROM heap) AND count(*) IN (SELECT 6)
+SELECT v FROM (VALUES ('a '::varchar, 1), ('a', 2)) x (v, n) ORDER BY v::bpchar, n

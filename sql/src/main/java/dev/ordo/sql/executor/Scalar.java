@@ -188,7 +188,7 @@ public abstract class Scalar {
         private final String name;
 
         public Slot(SqlType type, int index, String name) {
-            super(type, index, false, List.of());
+            super(type, List.of(index, type.kind()), false, List.of());
             this.index = index;
             this.name = name;
         }

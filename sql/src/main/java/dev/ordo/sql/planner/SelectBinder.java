@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds one SELECT block with the ORDER BY, LIMIT and locking clauses of its query. */
 final class SelectBinder {
@@ -58,8 +59,7 @@ final class SelectBinder {
                     SqlState.TOO_MANY_COLUMNS, "target lists can have at most %d entries", MAX_COLUMN_COUNT);
         }
         source = source.filter(createBinder("WHERE").bindConjuncts(select.where()));
-        List<Scalar> having = block.bindAt(
-                SelectBlock.Position.HAVING, () -> createBinder("HAVING").bindConjuncts(select.having()));
+        List<Scalar> having = block.bindAt(SelectBlock.Position.HAVING, () -> bindHaving(select.having()));
         List<Integer> sortTargets = query.orderBy().stream()
                 .map(key -> findOrAddTarget(key.expression(), "ORDER BY"))
                 .toList();
@@ -93,6 +93,13 @@ final class SelectBinder {
 
     private ExpressionBinder createBinder(String clauseName) {
         return new ExpressionBinder(binder, scope, clauseName);
+    }
+
+    /** Keeps IN as a comparison, since its left side may be a grouping key that a subquery could not refer to. */
+    private List<Scalar> bindHaving(@Nullable Expression condition) {
+        return condition == null
+                ? List.of()
+                : Source.splitConjuncts(createBinder("HAVING").bindCondition(condition, "HAVING"));
     }
 
     private int findOrAddTarget(Expression expression, String clauseName) {
