@@ -35,9 +35,8 @@ sent. The MTU was 60,000, which favours TCP; a datagram never exceeds 1,339 byte
 
 \* The generator at the sequencer's site started late, so eight sites offered 7,100 updates/s.
 
-Without loss, the best run on these machines had a p99 of 152.7 ms with UDP, so the loss costs about 10 ms. Parity
-restored about 85% of the missing datagrams, which is about the share that is neither parity nor feedback. No payload had
-to be requested and no entry repaired.
+Without loss, the best run on these machines had a p99 of 152.7 ms with UDP, so the loss costs about 10 ms. At the
+sequencer, parity restored about 85% of the missing datagrams, which is about the share that is neither parity nor feedback.
 
 Relaying helps TCP, because a site then depends on one stream instead of eight. With datagrams it gains nothing, and
 costs the sequencer five times the traffic. It stays off. It was not measured under a bandwidth cap.

@@ -32,7 +32,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,7 +62,6 @@ final class Site implements SiteMonitor.Source {
      *
      * @param closer receives every started component, also if a later one fails; closing it stops the site
      * @param restartRequester is told why the site must be stopped and started again
-     * @param warmUp delays the client port, but not the site's part in the protocol
      */
     Site(
             SiteConfiguration configuration,
@@ -71,7 +69,6 @@ final class Site implements SiteMonitor.Source {
             SiteMetrics metrics,
             SiteThreads threads,
             Consumer<String> restartRequester,
-            CompletableFuture<?> warmUp,
             Closer closer)
             throws IOException {
         store = RocksStore.open(
@@ -152,7 +149,6 @@ final class Site implements SiteMonitor.Source {
         network.start();
         engine.start();
         try {
-            warmUp.join();
             clientListener =
                     PgServer.start(createClientListenerConfig(configuration), new ClientSessionFactory(engine));
             closer.register(clientListener::close);

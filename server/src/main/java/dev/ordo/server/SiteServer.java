@@ -37,7 +37,6 @@ public final class SiteServer implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final SiteThreads threads = new SiteThreads(this::handleFailure);
     private final Closer serverCloser = Closer.create();
-    private CompletableFuture<?> warmUp = CompletableFuture.completedFuture(true);
     private final AtomicBoolean isRestartRequested = new AtomicBoolean();
     private Closer siteCloser = Closer.create();
     private volatile @Nullable Site site;
@@ -54,19 +53,8 @@ public final class SiteServer implements AutoCloseable {
      * is active.
      */
     public static SiteServer start(SiteConfiguration configuration) throws IOException {
-        return start(configuration, () -> {});
-    }
-
-    /** Also runs {@code warmUp} while the site recovers, and opens the client port after it. */
-    public static SiteServer start(SiteConfiguration configuration, Runnable warmUp) throws IOException {
         SiteServer server = new SiteServer(configuration);
         try {
-            server.warmUp = CompletableFuture.runAsync(
-                    warmUp,
-                    task -> server.threads
-                            .createFactory("warm-up")
-                            .newThread(task)
-                            .start());
             server.startAdminServer();
             server.startSite();
         } catch (IOException | RuntimeException exception) {
@@ -91,14 +79,14 @@ public final class SiteServer implements AutoCloseable {
         isRestartRequested.set(false);
         siteCloser = Closer.create();
         try {
-            site = new Site(configuration, directory, metrics, threads, this::requestRestart, warmUp, siteCloser);
+            site = new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
         } catch (StorageException exception) {
             if (!discardCorruptStore(exception)) {
                 throw exception;
             }
             stopSite();
             siteCloser = Closer.create();
-            site = new Site(configuration, directory, metrics, threads, this::requestRestart, warmUp, siteCloser);
+            site = new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
         }
         LOGGER.info(
                 "Site {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",

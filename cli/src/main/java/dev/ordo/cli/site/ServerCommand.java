@@ -3,13 +3,9 @@ package dev.ordo.cli.site;
 import dev.ordo.server.SiteServer;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -38,24 +34,11 @@ public final class ServerCommand implements Callable<Integer> {
             return 0;
         }
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-        SiteServer server = SiteServer.start(configuration, () -> warmUpCode(configuration));
+        SiteServer server = SiteServer.start(configuration);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> server.handleFailure(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(server, configuration), "ordo-shutdown"));
         haltProcess(server.getFailure().join());
         return FAILURE_EXIT_CODE;
-    }
-
-    private static void warmUpCode(SiteConfiguration configuration) {
-        Duration duration = configuration.get(Setting.WARM_UP);
-        try {
-            if (duration.isPositive()) {
-                LOGGER.info("Warmed up with {} statements", new WarmUp(configuration, duration).runStatements());
-            }
-        } catch (IOException | SQLException | ExecutionException | StorageException exception) {
-            LOGGER.warn("The warm-up failed, so the first statements will be slow: {}", exception.toString());
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
     }
 
     private static void shutDown(SiteServer server, SiteConfiguration configuration) {

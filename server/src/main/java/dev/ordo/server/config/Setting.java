@@ -89,11 +89,6 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             text -> parseSize(text, 1L << 20));
     public static final Setting<String> BACKUP_DIRECTORY = define(
             "backup.directory", "backups", "Receives backups. A relative path starts at this file.", text -> text);
-    public static final Setting<Duration> WARM_UP = define(
-            "startup.warm_up",
-            "0s",
-            "How long the JVM compiles the statement path before the SQL port opens.",
-            text -> parseDuration(text, Duration.ZERO));
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "shutdown.drain_timeout",
             "10s",
