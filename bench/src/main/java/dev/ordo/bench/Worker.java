@@ -118,7 +118,12 @@ final class Worker implements Runnable {
             return Outcome.COMMITTED;
         } catch (SQLException exception) {
             Outcome outcome = classifyError(exception);
-            return outcome == Outcome.UNKNOWN && hasRequestId ? resolveRequest(requestId, deadlineNanos) : outcome;
+            if (outcome != Outcome.UNKNOWN || !hasRequestId) {
+                return outcome;
+            }
+            Outcome resolved = resolveRequest(requestId, deadlineNanos);
+            // A hold commits even if it matches no row, and its row count is lost with the answer.
+            return resolved == Outcome.COMMITTED && request.type() == RequestType.HOLD_SEAT ? outcome : resolved;
         }
     }
 
