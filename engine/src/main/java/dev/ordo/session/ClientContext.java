@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.SqlTimeZone;
 import java.util.List;
@@ -12,6 +13,9 @@ public interface ClientContext {
 
     /** Returns the role whose privileges apply. */
     String getRoleName();
+
+    /** Throws if, in catalog, the session's user or role has been dropped or renamed, even if its name is in use again. */
+    default void checkRole(Catalog catalog) {}
 
     /**
      * Returns the name under which the client sees its own commits at every site: {@code ordo.client_id}, or else the

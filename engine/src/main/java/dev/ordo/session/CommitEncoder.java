@@ -82,7 +82,7 @@ final class CommitEncoder {
     /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */
     static List<byte[]> encodeChunks(Step whole) {
         List<byte[]> chunks = new ArrayList<>();
-        addChunks(whole.reads(), read -> read.key().length, reads -> new Step(null, reads, List.of()), chunks);
+        addChunks(whole.reads(), Read::getByteCount, reads -> new Step(null, reads, List.of()), chunks);
         addChunks(whole.writes(), Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
         return chunks;
     }
@@ -115,15 +115,15 @@ final class CommitEncoder {
     private @Nullable Invocation createInvocation(
             CapturedStatement captured, boolean isReceived, boolean hasUnrecordedReads) {
         PreparedSql statement = captured.statement();
-        if (statement.getText().length() > MAX_INVOCATION_BYTES) {
+        StatementDefinition definition =
+                StatementDefinition.create(statement, captured.roleName(), captured.searchPath(), captured.timeZone());
+        if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
             return null;
         }
         byte[] parameters = Invocation.encodeParameters(statement, captured.parameters());
         if (parameters.length > MAX_INVOCATION_BYTES) {
             return null;
         }
-        StatementDefinition definition =
-                StatementDefinition.create(statement, captured.roleName(), captured.searchPath(), captured.timeZone());
         long definitionId = dictionary.findId(definition);
         if (definitionId == 0) {
             countInlineUse(definition);

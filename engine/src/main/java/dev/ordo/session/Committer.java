@@ -33,7 +33,7 @@ final class Committer {
             RecordingTransaction transaction,
             long transactionTimestamp,
             byte @Nullable [] requestKey,
-            Attachments.LocalClient client,
+            Connection connection,
             ReadGate gate) {
         CompletableFuture<Void> leaseWait = site.lease.awaitCurrent();
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
@@ -52,7 +52,7 @@ final class Committer {
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(
                 transaction.getSnapshotSeqno(), transactionTimestamp, requestKey, steps, chunkGroupId, chunks.size());
-        PendingCommit pending = new PendingCommit(transaction, client, gate, message, chunks);
+        PendingCommit pending = new PendingCommit(transaction, connection, gate, message, chunks);
         if (pending.hasPendingWrites) {
             Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
             if (conflict != null) {
@@ -79,6 +79,7 @@ final class Committer {
         final CompletableFuture<Long> future = new CompletableFuture<>();
         final RecordingTransaction transaction;
         final Attachments.LocalClient client;
+        final String roleName;
         final ReadGate gate;
         final Message.Commit message;
         final List<byte[]> chunks;
@@ -88,13 +89,14 @@ final class Committer {
 
         PendingCommit(
                 RecordingTransaction transaction,
-                Attachments.LocalClient client,
+                Connection connection,
                 ReadGate gate,
                 Message.Commit message,
                 List<byte[]> chunks) {
             this.chunks = chunks;
             this.transaction = transaction;
-            this.client = client;
+            this.client = connection.getLocalClient();
+            this.roleName = connection.client.getRoleName();
             this.gate = gate;
             this.message = message;
             this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
@@ -230,8 +232,8 @@ final class Committer {
             KeyDescription key = site.describeKey(conflict.key());
             return new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access due to a concurrent update of " + key.tableName() + " at "
-                                    + key.keyText())
+                            "could not serialize access due to a concurrent update of " + key.tableName()
+                                    + (site.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
                     .withDetail("The transaction is aborted because " + conflict.reason() + ".")
                     .withHint("Retry the transaction.")
                     .withTable(key.tableName());

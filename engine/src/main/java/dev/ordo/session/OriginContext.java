@@ -5,6 +5,7 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the nondeterministic inputs of a transaction's first execution, and captures them for replay. */
@@ -34,6 +36,14 @@ final class OriginContext implements ExecutionContext {
     private static final int MAX_HELD_NOTICE_COUNT = 64;
     private static final long[] NO_VALUES = {};
 
+    /** A running statement's notices stay in the output buffer, so those beyond this size are dropped. */
+    private static final long MAX_NOTICE_BYTES = 4 << 20;
+
+    private static final int NOTICE_OVERHEAD_BYTES = 64;
+
+    /** Replay delays all commits at every site, so it is not offered once a transaction has executed for this long. */
+    private static final long MAX_REPLAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private record Notice(String severity, SqlException notice) {}
 
     private final Connection connection;
@@ -44,7 +54,12 @@ final class OriginContext implements ExecutionContext {
     /** By tag: sequence values drawn by an attempt that would have blocked, which its repetition uses first. */
     private @Nullable Map<Long, ArrayDeque<Long>> unusedSequenceValues;
 
+    /** The total duration of the captured statements. */
+    private long executionNanos;
+
     // The state of the current statement.
+    private long statementStartNanos;
+    private long noticeByteCount;
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean isReplayable;
@@ -72,7 +87,10 @@ final class OriginContext implements ExecutionContext {
     void beginStatement(KeyValueTransaction statementTransaction, ReadMode mode) {
         transaction = statementTransaction;
         isNonBlocking = mode == ReadMode.NON_BLOCKING;
-        isReplayable = true;
+        // Replay checks constraints in their initial modes.
+        isReplayable = deferredConstraints == null || !deferredConstraints.hasChangedModes();
+        statementStartNanos = connection.site.scheduler.getNanoTime();
+        noticeByteCount = 0;
         statementTimestamp = 0;
         chargedRowCount = 0;
 
@@ -89,6 +107,7 @@ final class OriginContext implements ExecutionContext {
     /** Lets a streaming result continue on a worker. */
     void allowBlocking() {
         isNonBlocking = false;
+        noticeByteCount = 0;
     }
 
     /** Marks the next statement's result as stale. */
@@ -126,7 +145,11 @@ final class OriginContext implements ExecutionContext {
     @Nullable
     CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         unusedSequenceValues = null;
-        if (!isReplayable || chargedRowCount > Replayer.MAX_ROW_COUNT || mayHoldPassword(statement)) {
+        executionNanos += connection.site.scheduler.getNanoTime() - statementStartNanos;
+        if (!isReplayable
+                || executionNanos > MAX_REPLAYED_NANOS
+                || chargedRowCount > Replayer.MAX_ROW_COUNT
+                || mayHoldPassword(statement)) {
             return null;
         }
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
@@ -171,6 +194,11 @@ final class OriginContext implements ExecutionContext {
     @Override
     public String getRoleName() {
         return client.getRoleName();
+    }
+
+    @Override
+    public void checkRole(Catalog catalog) {
+        client.checkRole(catalog);
     }
 
     @Override
@@ -243,6 +271,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
+        requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
         isReplayable = false;
         Long value =
                 sequence == null ? connection.lastSequenceValue : connection.currentSequenceValues.get(sequence.oid());
@@ -283,6 +312,23 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void sendNotice(String severity, SqlException notice) {
+        if (noticeByteCount > MAX_NOTICE_BYTES) {
+            return;
+        }
+        noticeByteCount += NOTICE_OVERHEAD_BYTES + notice.getTextLength();
+        if (noticeByteCount <= MAX_NOTICE_BYTES) {
+            sendOrHoldNotice(severity, notice);
+        } else {
+            sendOrHoldNotice(
+                    "WARNING",
+                    new SqlException(
+                            SqlState.WARNING,
+                            "the statement's notices exceed maxNoticeBytes=%d; the rest are dropped"
+                                    .formatted(MAX_NOTICE_BYTES)));
+        }
+    }
+
+    private void sendOrHoldNotice(String severity, SqlException notice) {
         if (!isNonBlocking) {
             client.sendNotice(severity, notice);
             return;

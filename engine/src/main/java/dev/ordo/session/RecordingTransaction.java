@@ -165,7 +165,7 @@ final class RecordingTransaction extends BufferedTransaction {
         closeStatementCursors();
         rollbackToSavepoint(statementWriteStart);
         while (reads.size() > statementReadStart) {
-            readByteCount -= reads.removeLast().key().length;
+            readByteCount -= reads.removeLast().getByteCount();
         }
         releaseClaimsFrom(statementClaimStart);
     }
@@ -233,14 +233,14 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRead(Read.Kind kind, byte[] key) {
         if (isRecording) {
-            addRead(Read.ofKey(kind, key));
+            addRead(Read.ofKey(kind, key).truncateKeys());
         }
     }
 
     @Override
     protected void recordRange(byte[] start, byte[] end, long rowCount) {
         if (isRecording) {
-            addRead(new Read(Read.Kind.RANGE, start, end, rowCount));
+            addRead(new Read(Read.Kind.RANGE, start, end, rowCount).truncateKeys());
         }
     }
 
@@ -272,11 +272,11 @@ final class RecordingTransaction extends BufferedTransaction {
     private void addRead(Read read) {
         if (reads.size() >= MAX_READ_COUNT) {
             abandonReadSet(createLimitError("it writes, and its reads exceed maxReadCount=" + MAX_READ_COUNT));
-        } else if (!tryReserveMemory(read.key().length)) {
+        } else if (!tryReserveMemory(read.getByteCount())) {
             abandonReadSet(site.memory.createExhaustedError());
         } else {
             reads.add(read);
-            readByteCount += read.key().length;
+            readByteCount += read.getByteCount();
         }
     }
 

@@ -3,8 +3,13 @@ package dev.ordo.session;
 import dev.ordo.sql.KeyDescription;
 import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.SqlEngine;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.SystemRelations;
@@ -105,9 +110,19 @@ final class SiteServices {
     /** Describes key by the latest catalog, without the privileges or settings of any client. */
     KeyDescription describeKey(byte[] key) {
         if (CatalogKeys.isVersionKey(key)) {
-            return new KeyDescription("pg_catalog", "(schema version)");
+            return new KeyDescription("pg_catalog", "(schema version)", 0);
         }
         OriginContext context = new OriginContext(new Connection(this, SystemClient.INSTANCE));
         return readLatest(ReadMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));
+    }
+
+    /** Returns whether the role may see the key that description shows: a key is table data. */
+    boolean canSeeKey(String roleName, KeyDescription description) {
+        Catalog catalog = readLatest(ReadMode.BLOCKING, catalogStore::load);
+        Role role = catalog.findRole(roleName);
+        return role != null
+                && (catalog.findObject(description.tableOid()) instanceof Table table
+                        ? new AccessControl(catalog, role).hasPrivilege(table, Privilege.SELECT)
+                        : role.isSuperuser());
     }
 }

@@ -218,6 +218,8 @@ public final class Transaction {
         CompletableFuture<Long> outcome;
         try {
             connection.checkSessionLocks(mode);
+            // Replay finds the role by its name, which may denote another role by now.
+            connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
             closeRemainders();
             current.closeCursors(0);
             if (context.hasDeferredChecks()) {
@@ -225,7 +227,7 @@ public final class Transaction {
                 current.endStep(null);
             }
             outcome = site.committer.commit(
-                    current, context.getTransactionTimestamp(), getRequestKey(), connection.getLocalClient(), gate);
+                    current, context.getTransactionTimestamp(), getRequestKey(), connection, gate);
         } catch (SqlException e) {
             rollback();
             return CompletableFuture.failedFuture(e);
@@ -387,6 +389,9 @@ public final class Transaction {
         private final RecordingTransaction owner;
         private long reservedByteCount = context.takeReservedByteCount();
 
+        /** A query does not see what its transaction writes while its rows are being fetched. */
+        private final int visibleWriteCount = getWriteCount();
+
         Remainder(StatementResult source, RecordingTransaction owner) {
             this.source = source;
             this.owner = owner;
@@ -400,12 +405,14 @@ public final class Transaction {
                 throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the transaction of this result has ended");
             }
             owner.setReadMode(ReadMode.BLOCKING);
+            owner.setVisibleWriteCount(visibleWriteCount);
             context.allowBlocking();
             try {
                 return source.nextRow();
             } catch (SnapshotExpiredException e) {
                 throw createSnapshotExpiredError(e);
             } finally {
+                owner.setVisibleWriteCount(Integer.MAX_VALUE);
                 reservedByteCount += context.takeReservedByteCount();
             }
         }

@@ -32,7 +32,10 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called when a recorded cursor is closed, with the range that it consumed. */
     protected void recordRange(byte[] start, byte[] end, long rowCount) {}
 
-    /** Called with the size of each stored value that is read, except by an unrecorded scan. It may throw. */
+    /**
+     * Called with the size of each stored value that is read. It may throw. Unrecorded reads are left out, because those
+     * of the catalog depend on the site's cache.
+     */
     protected void checkValueRead(int byteCount) {}
 
     /** Called before each write. It may throw to refuse it. */
@@ -41,6 +44,11 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Sets the mode of later reads. Open cursors keep theirs. */
     public final void setReadMode(ReadMode readMode) {
         this.readMode = readMode;
+    }
+
+    /** Makes reads see only the first writeCount writes. {@link Integer#MAX_VALUE} shows all of them again. */
+    public final void setVisibleWriteCount(int writeCount) {
+        buffer.setVisibleWriteCount(writeCount);
     }
 
     public final ReadMode getReadMode() {
@@ -56,7 +64,11 @@ public class BufferedTransaction implements KeyValueTransaction {
         }
         VersionedValue row = state.get(key, readMode);
         recordRead(row == null ? Read.Kind.ABSENT : Read.Kind.VALUE, key);
-        return getValue(row);
+        if (row == null) {
+            return null;
+        }
+        checkValueRead(row.value().length);
+        return row.value();
     }
 
     @Override
@@ -78,15 +90,7 @@ public class BufferedTransaction implements KeyValueTransaction {
             return ownWrite.value();
         }
         VersionedValue row = state.get(key, readMode);
-        return getValue(row);
-    }
-
-    private byte @Nullable [] getValue(@Nullable VersionedValue row) {
-        if (row == null) {
-            return null;
-        }
-        checkValueRead(row.value().length);
-        return row.value();
+        return row == null ? null : row.value();
     }
 
     @Override
@@ -216,7 +220,9 @@ public class BufferedTransaction implements KeyValueTransaction {
                     pendingStoredKey = areStoredRowsExhausted ? null : storedRows.getKey();
                 }
                 byte[] key = findNextWrittenKey();
+                boolean isStored = false;
                 if (pendingStoredKey != null && (key == null || !precedes(key, pendingStoredKey))) {
+                    isStored = true;
                     key = pendingStoredKey;
                     pendingStoredKey = null;
                     passedStoredRowCount++;
@@ -227,7 +233,7 @@ public class BufferedTransaction implements KeyValueTransaction {
                 }
                 position = key;
                 Write ownWrite = buffer.find(key);
-                byte[] visibleValue = ownWrite == null ? storedRows.getValue() : ownWrite.value();
+                byte[] visibleValue = ownWrite != null ? ownWrite.value() : isStored ? storedRows.getValue() : null;
                 if (visibleValue != null) {
                     if (isRecorded) {
                         checkValueRead(visibleValue.length);

@@ -2,10 +2,12 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.executor.IndexLayout;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,25 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
     /** Creates a read of any kind but {@link Kind#RANGE}. */
     public static Read ofKey(Kind kind, byte[] key) {
         return new Read(kind, key, null, 0);
+    }
+
+    /**
+     * Returns an equivalent read whose keys have a bounded length. No stored key is as long as a truncated one, so each
+     * compares with it as it does with the original.
+     */
+    public Read truncateKeys() {
+        return getByteCount() <= IndexLayout.MAX_KEY_BYTES
+                ? this
+                : new Read(kind, truncateKey(key), end == null ? null : truncateKey(end), rowCount);
+    }
+
+    private static byte[] truncateKey(byte[] key) {
+        return Arrays.copyOf(key, Math.min(key.length, IndexLayout.MAX_KEY_BYTES + 1));
+    }
+
+    /** Returns the size of the key and of the end of a range. */
+    public int getByteCount() {
+        return key.length + (end == null ? 0 : end.length);
     }
 
     /** Returns whether this read depends on the stored row at {@link #key()}. */

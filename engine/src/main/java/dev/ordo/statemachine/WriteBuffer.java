@@ -27,6 +27,12 @@ final class WriteBuffer {
     private final TreeMap<byte[], Entry> latestByKey = new TreeMap<>(Arrays::compareUnsigned);
     private final ArrayList<Entry> rangeDeletions = new ArrayList<>();
     private long byteCount;
+    private int visibleWriteCount = Integer.MAX_VALUE;
+
+    /** Hides all but the first writeCount writes from {@link #find}. */
+    void setVisibleWriteCount(int writeCount) {
+        visibleWriteCount = writeCount;
+    }
 
     int getWriteCount() {
         return log.size();
@@ -68,19 +74,23 @@ final class WriteBuffer {
         }
     }
 
-    /** Returns the last write that covers key, which may be a range deletion, or null. */
+    /** Returns the last visible write that covers key, which may be a range deletion, or null. */
     @Nullable
     Write find(byte[] key) {
         if (log.isEmpty()) {
             return null;
         }
         Entry latest = latestByKey.get(key);
+        while (latest != null && latest.index >= visibleWriteCount) {
+            latest = latest.previous;
+        }
         for (int i = rangeDeletions.size() - 1; i >= 0; i--) {
             Entry deletion = rangeDeletions.get(i);
             if (latest != null && latest.index > deletion.index) {
                 break;
             }
-            if (Arrays.compareUnsigned(deletion.write.key(), key) <= 0
+            if (deletion.index < visibleWriteCount
+                    && Arrays.compareUnsigned(deletion.write.key(), key) <= 0
                     && Arrays.compareUnsigned(key, deletion.write.end()) < 0) {
                 return deletion.write;
             }

@@ -53,6 +53,11 @@ final class ScramExchange {
                 ScramFunctions.salt(KEY_BYTES, RANDOM));
     }
 
+    /** Returns whether this exchange checks the proof against {@code other}. */
+    boolean hasVerifier(@Nullable ScramVerifier other) {
+        return other != null && Arrays.equals(other.storedKey(), verifier.storedKey());
+    }
+
     /** Returns the mechanisms to offer, the preferred one first. */
     List<String> getMechanisms() {
         return channelBindingData == null

@@ -156,7 +156,8 @@ final class StartupHandler extends ConnectionHandler {
             return;
         }
         String serverFinalMessage = scram.handleClientFinal(reader.readText(reader.getRemainingLength()));
-        if (serverFinalMessage == null) {
+        // The user may have been replaced, or given another password, since the exchange began.
+        if (serverFinalMessage == null || !scram.hasVerifier(server.sessionFactory.findVerifier(userName))) {
             server.authenticationFailureCount.increment();
             LOGGER.info("password authentication failed for a client at {}", channel.remoteAddress());
             throw new SqlException(

@@ -51,4 +51,9 @@ public final class DeferredConstraints {
     public boolean isDeferred(String constraintName, boolean isInitiallyDeferred) {
         return modeByName.getOrDefault(constraintName, modeOfAll != null ? modeOfAll : isInitiallyDeferred);
     }
+
+    /** Returns whether the transaction has run SET CONSTRAINTS. */
+    public boolean hasChangedModes() {
+        return modeOfAll != null || !modeByName.isEmpty();
+    }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface ExecutionContext extends FunctionContext {
     /** Returns the role whose privileges apply. */
     String getRoleName();
+
+    /** Throws if {@link #getRoleName} no longer denotes, in catalog, the role that the session was given. */
+    default void checkRole(Catalog catalog) {}
 
     /** Returns the schema names of {@code search_path}, with {@code $user} unexpanded. Reuse the list instance. */
     List<String> getSearchPath();

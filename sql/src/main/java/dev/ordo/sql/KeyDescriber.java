@@ -24,19 +24,20 @@ final class KeyDescriber {
             String tableName = catalog.getQualifiedName(table).toString();
             for (Index index : table.indexes()) {
                 if (index.storageId() == storageId) {
-                    return new KeyDescription(tableName, describeValues(table, index, in, context));
+                    return new KeyDescription(tableName, describeValues(table, index, in, context), table.oid());
                 }
             }
             if (table.storageId() == storageId) {
                 return new KeyDescription(
                         tableName,
-                        in.hasRemaining() ? "(row id " + formatHex(in.readBytes(in.remaining())) + ")" : "(all rows)");
+                        in.hasRemaining() ? "(row id " + formatHex(in.readBytes(in.remaining())) + ")" : "(all rows)",
+                        table.oid());
             }
         }
         String kind = StatefulFunctions.isAdvisoryLockKey(key)
                 ? "(advisory lock)"
                 : storageId >= 0 ? "(dropped table)" : "(catalog)";
-        return new KeyDescription(kind, formatHex(key));
+        return new KeyDescription(kind, formatHex(key), 0);
     }
 
     private static String formatHex(byte[] bytes) {

@@ -5,5 +5,6 @@ package dev.ordo.sql;
  *
  * @param tableName the schema-qualified table, or the kind of a key that belongs to none
  * @param keyText such as {@code (trip_id, seat_no)=(7, 12)}
+ * @param tableOid 0 if the key belongs to no table
  */
-public record KeyDescription(String tableName, String keyText) {}
+public record KeyDescription(String tableName, String keyText, int tableOid) {}

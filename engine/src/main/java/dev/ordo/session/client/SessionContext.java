@@ -5,7 +5,6 @@ import dev.ordo.session.Engine;
 import dev.ordo.session.client.settings.SessionSettings;
 import dev.ordo.session.client.settings.Setting;
 import dev.ordo.session.client.settings.SettingValues;
-import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
@@ -28,6 +27,7 @@ final class SessionContext implements ClientContext {
     private final String userName;
     private final String clientAddress;
     private final int processId;
+    private final SessionRoles roles;
 
     private SettingValues identityValues = SettingValues.DEFAULTS;
     private String clientIdentity = "";
@@ -47,6 +47,7 @@ final class SessionContext implements ClientContext {
         this.userName = userName;
         this.clientAddress = clientAddress.getHostAddress();
         this.processId = processId;
+        this.roles = new SessionRoles(engine.getCatalog().getRole(userName));
     }
 
     @Override
@@ -58,6 +59,11 @@ final class SessionContext implements ClientContext {
     public String getRoleName() {
         String roleName = settings.getValues().get(Setting.ROLE);
         return roleName.equals(NO_ROLE) ? userName : roleName;
+    }
+
+    @Override
+    public void checkRole(Catalog catalog) {
+        roles.checkRole(catalog, getRoleName());
     }
 
     @Override
@@ -127,12 +133,7 @@ final class SessionContext implements ClientContext {
     void set(String name, @Nullable String value, boolean isLocal) {
         Setting setting = Setting.find(name);
         if (setting == Setting.ROLE && value != null && !value.equals(NO_ROLE)) {
-            Catalog catalog = engine.getCatalog();
-            if (!new AccessControl(catalog, catalog.getRole(userName))
-                    .canActAs(catalog.getRole(value).oid())) {
-                throw new SqlException(
-                        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(value));
-            }
+            roles.authorizeRole(engine.getCatalog(), value);
         }
         if (setting == Setting.SESSION_AUTHORIZATION) {
             if (value != null && !value.equals(userName)) {

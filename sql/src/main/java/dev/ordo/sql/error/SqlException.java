@@ -1,5 +1,6 @@
 package dev.ordo.sql.error;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,5 +129,12 @@ public class SqlException extends RuntimeException {
     public SqlException withConstraint(@Nullable String constraintName) {
         this.constraintName = constraintName;
         return this;
+    }
+
+    /** Returns the total length of the message and of the other text fields. */
+    public long getTextLength() {
+        return Stream.of(getMessage(), detail, hint, context, schemaName, tableName, columnName, constraintName)
+                .mapToLong(text -> text == null ? 0 : text.length())
+                .sum();
     }
 }

@@ -5,6 +5,7 @@ import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
 import dev.ordo.sql.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,19 +65,25 @@ public final class Call extends Scalar {
                 return null;
             }
             if (hasStringArgument) {
-                frame.execution.chargeWork(getLength(left) + getLength(right));
+                frame.execution.chargeWork(estimateWork(left) + estimateWork(right));
             }
             return binaryBody.applyBinary(frame.execution, left, right);
         }
         @Nullable Object[] arguments = frame.evaluateAll(operands);
         for (int i = 0; hasStringArgument && i < arguments.length; i++) {
-            frame.execution.chargeWork(getLength(arguments[i]));
+            frame.execution.chargeWork(estimateWork(arguments[i]));
         }
         return apply(frame.execution, arguments);
     }
 
-    private static long getLength(@Nullable Object value) {
-        return value instanceof String text ? text.length() : value instanceof byte[] bytes ? bytes.length : 0;
+    /** Returns the work of processing value once. Arithmetic takes about quadratic time in the number of digits. */
+    private static long estimateWork(@Nullable Object value) {
+        return switch (value) {
+            case String text -> text.length();
+            case byte[] bytes -> bytes.length;
+            case BigDecimal number -> (long) number.precision() * number.precision() / 64;
+            case null, default -> 0;
+        };
     }
 
     /** Calls the function on arguments. */

@@ -62,6 +62,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.transaction = transaction;
         this.context = context;
         this.catalog = catalogStore.load(transaction);
+        context.checkRole(catalog);
         this.roleName = context.getRoleName();
         this.searchPath = context.getSearchPath();
     }

@@ -10,7 +10,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Operators and functions of numeric, with PostgreSQL's result scales. */
 final class NumericFunctions {
@@ -18,6 +20,9 @@ final class NumericFunctions {
     private static final int MAX_RESULT_SCALE = 1000;
     /** The most significant digits that exp, ln, log and power compute, which bounds their time. */
     private static final int MAX_TRANSCENDENTAL_DIGITS = 1100;
+
+    /** The work that they charge for each digit of their result. */
+    private static final int TRANSCENDENTAL_WORK_PER_DIGIT = 512;
 
     private NumericFunctions() {}
 
@@ -48,18 +53,37 @@ final class NumericFunctions {
         all.define("scale", INT4, NUMERIC).unary((BigDecimal a) -> (long) a.scale());
         all.define("trim_scale", NUMERIC, NUMERIC).unary((BigDecimal a) -> Numerics.normalize(a.stripTrailingZeros()));
         all.define("sqrt", NUMERIC, NUMERIC).unary(NumericFunctions::computeSquareRoot);
-        all.define("exp", NUMERIC, NUMERIC)
-                .unary((BigDecimal a) -> approximate(
+        defineApproximation(
+                all,
+                "exp",
+                a -> approximate(
                         a.doubleValue() / StrictMath.log(10),
                         a.scale(),
                         precision -> BigDecimalMath.exp(a, precision)));
-        all.define("ln", NUMERIC, NUMERIC)
-                .unary((BigDecimal a) ->
-                        approximate(estimateLogDigits(a), a.scale(), precision -> BigDecimalMath.log(a, precision)));
-        all.define("log", NUMERIC, NUMERIC).unary((BigDecimal a) -> computeLogarithm(BigDecimal.TEN, a));
-        all.define("log10", NUMERIC, NUMERIC).unary((BigDecimal a) -> computeLogarithm(BigDecimal.TEN, a));
-        all.define("log", NUMERIC, NUMERIC, NUMERIC).binary(NumericFunctions::computeLogarithm);
-        all.define("^", NUMERIC, NUMERIC, NUMERIC).binary(NumericFunctions::computePower);
+        defineApproximation(
+                all,
+                "ln",
+                a -> approximate(estimateLogDigits(a), a.scale(), precision -> BigDecimalMath.log(a, precision)));
+        defineApproximation(all, "log", a -> computeLogarithm(BigDecimal.TEN, a));
+        defineApproximation(all, "log10", a -> computeLogarithm(BigDecimal.TEN, a));
+        defineApproximation(all, "log", NumericFunctions::computeLogarithm);
+        defineApproximation(all, "^", NumericFunctions::computePower);
+    }
+
+    private static void defineApproximation(Definitions all, String name, UnaryOperator<BigDecimal> function) {
+        all.define(name, NUMERIC, NUMERIC)
+                .scalar(call -> chargeDigits(call.context(), function.apply((BigDecimal) call.get(0))));
+    }
+
+    private static void defineApproximation(Definitions all, String name, BinaryOperator<BigDecimal> function) {
+        all.define(name, NUMERIC, NUMERIC, NUMERIC)
+                .scalar(call -> chargeDigits(
+                        call.context(), function.apply((BigDecimal) call.get(0), (BigDecimal) call.get(1))));
+    }
+
+    private static BigDecimal chargeDigits(FunctionContext context, BigDecimal result) {
+        context.chargeWork((long) Math.max(result.precision(), result.scale()) * TRANSCENDENTAL_WORK_PER_DIGIT);
+        return result;
     }
 
     /** Divides with at least 16 significant digits and at least the scale of each operand. */
