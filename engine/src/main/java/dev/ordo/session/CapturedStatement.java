@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.CapturedValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +18,14 @@ record CapturedStatement(
         List<String> searchPath,
         SqlTimeZone timeZone,
         long[] capturedValues,
-        QueryResult result) {}
+        QueryResult result,
+        boolean hasNotices) {
+    boolean hasSequenceValues() {
+        for (int index = 0; index < capturedValues.length; index += 2) {
+            if (CapturedValues.isSequenceTag(capturedValues[index])) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -114,6 +114,9 @@ final class CommitEncoder {
 
     private @Nullable Invocation createInvocation(
             CapturedStatement captured, boolean isReceived, boolean hasUnrecordedReads) {
+        if (isReceived && captured.hasNotices()) {
+            return null; // The digest does not cover what the notices have shown.
+        }
         PreparedSql statement = captured.statement();
         StatementDefinition definition =
                 StatementDefinition.create(statement, captured.roleName(), captured.searchPath(), captured.timeZone());

@@ -6,7 +6,6 @@ import dev.ordo.broadcast.Payload;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.storage.MemoryStore;
-import dev.ordo.storage.Store;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -17,7 +16,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A single site without a log or a network, for tests and for warming up the JIT compiler. Its order is immediate, and
+ * A single site without a log or a network, for tests of the layers above the engine. Its order is immediate, and
  * its one thread does all background work.
  */
 public final class LocalEngine implements AutoCloseable {
@@ -25,31 +24,26 @@ public final class LocalEngine implements AutoCloseable {
 
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("local-engine").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
-    private final Store store;
+
     private final Engine engine;
     private long lastSeqno = 1;
     private long lastCounter;
 
-    private LocalEngine(String password, Store store, boolean isOracleEnabled) {
-        this.store = store;
+    private LocalEngine(String password) {
+        MemoryStore store = new MemoryStore();
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         Engine.createFoundingState(
                 store,
                 new Configuration(1, List.of(new Configuration.Site(SITE_ID, true, "local"))),
                 ScramVerifier.create(password).format());
-        EngineConfig config = new EngineConfig(SITE_ID, 0, true, isOracleEnabled);
+        EngineConfig config = new EngineConfig(SITE_ID, 0, true, true);
         engine = new Engine(
                 config, store, new LoopbackCluster(), new ExecutorScheduler(), new SplittableRandom(), List.of());
     }
 
     /** Starts a site in memory, with the oracle on, whose user {@code ordo} has password. */
     public static LocalEngine start(String password) {
-        return start(password, new MemoryStore(), true);
-    }
-
-    /** Starts a site on emptyStore, which the caller closes after this engine. */
-    public static LocalEngine start(String password, Store emptyStore, boolean isOracleEnabled) {
-        LocalEngine local = new LocalEngine(password, emptyStore, isOracleEnabled);
+        LocalEngine local = new LocalEngine(password);
         local.engine.start();
         return local;
     }
@@ -101,7 +95,6 @@ public final class LocalEngine implements AutoCloseable {
             engine.prefetch(decoded);
             engine.applyEntry(decoded);
             engine.publish(0);
-            store.advanceDurableLogSeqno(lastSeqno);
         }
 
         @Override

@@ -132,7 +132,7 @@ final class OriginContext implements ExecutionContext {
         staleWarning = null;
         heldNotices = null;
         for (int index = capturedLength - 2; index >= 0; index -= 2) {
-            if (capturedValues[index] >= 0) {
+            if (CapturedValues.isSequenceTag(capturedValues[index])) {
                 unusedSequenceValues = unusedSequenceValues != null ? unusedSequenceValues : new HashMap<>();
                 unusedSequenceValues
                         .computeIfAbsent(capturedValues[index], _ -> new ArrayDeque<>())
@@ -154,7 +154,14 @@ final class OriginContext implements ExecutionContext {
         }
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
         return new CapturedStatement(
-                statement, parameters, getRoleName(), getSearchPath(), getTimeZone(), values, result);
+                statement,
+                parameters,
+                getRoleName(),
+                getSearchPath(),
+                getTimeZone(),
+                values,
+                result,
+                noticeByteCount > 0);
     }
 
     /** A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either. */
@@ -273,6 +280,9 @@ final class OriginContext implements ExecutionContext {
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
         requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
         isReplayable = false;
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.fixSequenceValues();
+        }
         Long value =
                 sequence == null ? connection.lastSequenceValue : connection.currentSequenceValues.get(sequence.oid());
         if (value == null) {

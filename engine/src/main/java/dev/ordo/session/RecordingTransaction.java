@@ -138,6 +138,16 @@ final class RecordingTransaction extends BufferedTransaction {
         isReplayable = false;
     }
 
+    /** Bars the replay of the steps so far that drew sequence values: it might draw fewer than currval has shown. */
+    void fixSequenceValues() {
+        if (isReplayable) {
+            steps.replaceAll(
+                    step -> step.statement() != null && step.statement().hasSequenceValues()
+                            ? new StepEnd(step.readEnd(), step.writeEnd(), null, step.hasUnrecordedReads())
+                            : step);
+        }
+    }
+
     void beginStatement(ReadMode mode) {
         setReadMode(mode);
         statementReadStart = reads.size();

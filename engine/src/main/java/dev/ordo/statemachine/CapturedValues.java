@@ -9,6 +9,10 @@ public final class CapturedValues {
 
     private CapturedValues() {}
 
+    public static boolean isSequenceTag(long tag) {
+        return tag >= 0;
+    }
+
     /** Returns the tag of the results of {@code nextval} on the sequence with this OID. */
     public static long getSequenceTag(int sequenceOid) {
         return Integer.toUnsignedLong(sequenceOid);

@@ -179,6 +179,25 @@ class ReplayTest {
     }
 
     @Test
+    void doesNotReplayAStatementWhoseNoticesWereReceived() {
+        client.execute("DO $$ DECLARE n int; BEGIN UPDATE stock SET sold = sold + 1 WHERE id = 1 RETURNING sold INTO n;"
+                + " RAISE NOTICE 'ticket %', n; END $$");
+        rival.run(INCREMENT, 1);
+
+        assertThat(client.notices).containsExactly("NOTICE: ticket 1");
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void doesNotReplayAStatementWhoseSequenceValueWasReadWithCurrval() {
+        client.executeHeld("INSERT INTO sales (position) SELECT sold FROM stock WHERE id = 2 AND sold < capacity");
+        client.executeHeld("UPDATE stock SET note = 'sale ' || lastval() WHERE id = 1");
+        rival.run(INCREMENT, 2);
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
     void maintainsAnIndexThatWasCreatedMeanwhile() {
         client.execute("INSERT INTO sales (id, token) VALUES (1, 'a')");
         rival.run("CREATE UNIQUE INDEX ON sales (token)");
