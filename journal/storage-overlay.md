@@ -46,3 +46,34 @@ CPU caches; at the workload's rate it holds 5,000.
 
 At 22,000 reads/s a site, the mix costs about 0.23 core in storage: 0.12 for `list_bookings` (a scan and 3 gets), 0.08
 for `get_seat_map` and 0.03 for `get_seat`.
+
+## Cutting the cost of a read
+
+On 8-core machines at the peak, RocksDB took 46% of the event loops' time, and workers up to 0.4 core more for
+statements that had missed the block cache. The first benchmark had hidden the misses, because it read after the writer
+had stopped. It now reads beside a writer at 48,000 rows/s, without blocking first, as a site does. One run each on a
+4-core virtual machine, in µs; repeats of one setting differ by up to 25%.
+
+| setting | seat | booking | 3 index entries | 50 seats | would block |
+| --- | --- | --- | --- | --- | --- |
+| before | 13.0, 11.6 | 27.8, 26.8 | 31.9, 28.7 | 50.6, 51.5 | 5 to 38% |
+| **prepopulate the block cache on flush and compaction** | 7.8 | 9.1 | 19.3 | 37.5 | 0% |
+| and interpolation search, separate values, restart interval 8 | 8.2 | 9.0 | 21.2 | 40.2 | 0% |
+| and level 0 compaction at 1 file | 9.4 | 11.1 | 23.2 | 44.4 | 0.2% |
+| and huge pages for malloc | 10.3 | 11.7 | 27.0 | 52.6 | 0% |
+| as committed (prepopulation, and deleted files leave the cache), 3 runs | 9.1 to 10.4 | 10.1 to 10.9 | 23.9 to 26.3 | 47.4 to 49.5 | 0% |
+
+Only prepopulation gains, and the repeats show that its first run was a lucky one: the sure gain is the absence of
+refused reads, and for the 50-seat scan the time is within the noise. It has to be set through RocksDB's option strings, which also changed the cache from
+HyperClockCache to LRUCache; the two were not measured apart. A refused non-blocking read costs 17 µs, in a JNI
+exception, before the statement even moves to a worker.
+
+I expected JNI to dominate scans and planned to call RocksDB's C API through the foreign function interface. The profile
+says otherwise: half of a scan is the seek, once per sorted run, a quarter is `DBIter::Next`, and copying keys and
+values to Java is under a tenth. Not built.
+
+Also not built: a cache of whole key ranges in Java, kept current by the write-behind thread. It would avoid most
+seeks while the data fits the heap, and none on 40 GB with uniform keys, where it would only add work per written row.
+
+Running compactions at the lowest CPU priority was written and removed before measuring: reads that saturate the CPU
+would starve compaction, which makes reads slower still and ends in refused updates.

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
@@ -82,6 +83,12 @@ final class CheckpointDownload implements AutoCloseable {
         missingBytes = CheckpointFile.sumSizes(missing);
     }
 
+    /** Returns the message of {@code failure}, or its class if it has none, as with a closed channel. */
+    static String describeFailure(Throwable failure) {
+        return Objects.requireNonNullElse(
+                failure.getMessage(), failure.getClass().getSimpleName());
+    }
+
     /** Returns the bytes that were missing when this download was created. */
     long getMissingBytes() {
         return missingBytes;
@@ -103,7 +110,7 @@ final class CheckpointDownload implements AutoCloseable {
         boolean isTerminated = workers.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
         Throwable cause = failure.get();
         if (cause != null) {
-            throw new IOException(cause.getMessage(), cause);
+            throw new IOException(describeFailure(cause), cause);
         }
         return isTerminated;
     }
@@ -161,7 +168,7 @@ final class CheckpointDownload implements AutoCloseable {
                     if (e instanceof RefusedException || failure.get() != null) {
                         throw e;
                     }
-                    problem = String.valueOf(e.getMessage());
+                    problem = describeFailure(e);
                     LOG.info("Resuming file={}: {}", file.name(), problem);
                 }
                 stalledAttemptCount = missingChunks.cardinality() < missingCount ? 0 : stalledAttemptCount + 1;

@@ -88,6 +88,7 @@ final class Joiner implements AutoCloseable {
 
     private void runTransfer() {
         try {
+            awaitSequencer();
             while (!isClosed && !attemptTransfer()) {
                 reportPhase(Phase.SELECTING_DONOR);
                 Thread.sleep(DONOR_POLL_INTERVAL);
@@ -95,6 +96,16 @@ final class Joiner implements AutoCloseable {
         } catch (InterruptedException _) {
             LOG.info("The state transfer is suspended until the site starts again");
         }
+    }
+
+    /** A starting site hears its peers one by one. Choosing before it knows the sequencer might choose that site. */
+    private void awaitSequencer() throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + settings.timeout().toNanos() / 2;
+        while (host.getBroadcastStatus().sequencerSiteId() == 0 && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(DONOR_POLL_INTERVAL);
+        }
+        // The peers that connected together with the sequencer report their state within a heartbeat or two.
+        Thread.sleep(settings.retryDelay().dividedBy(4));
     }
 
     private boolean attemptTransfer() throws InterruptedException {
@@ -114,7 +125,7 @@ final class Joiner implements AutoCloseable {
             reportPhase(Phase.SELECTING_DONOR);
             Thread.sleep(settings.retryDelay());
         } catch (IOException | RuntimeException e) {
-            lastError = String.valueOf(e.getMessage());
+            lastError = CheckpointDownload.describeFailure(e);
             LOG.warn("The state transfer from site {} failed: {}", donor.get(), lastError);
             selector.recordFailure(donor.get(), System.nanoTime());
         }

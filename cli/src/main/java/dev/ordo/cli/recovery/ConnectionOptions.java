@@ -2,6 +2,7 @@ package dev.ordo.cli.recovery;
 
 import dev.ordo.bench.Endpoint;
 import dev.ordo.cli.cluster.LocalCluster;
+import dev.ordo.cli.cluster.SiteStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
@@ -35,7 +37,7 @@ final class ConnectionOptions {
     @Option(
             names = "--site",
             paramLabel = "ID",
-            description = "The site of the local cluster (default: the first active one).")
+            description = "The site of the local cluster (default: a running one, active if possible).")
     @Nullable
     Integer siteId;
 
@@ -67,6 +69,14 @@ final class ConnectionOptions {
             throw new IllegalArgumentException("name the site with either --url, or --data-dir and optionally --site");
         }
         LocalCluster cluster = LocalCluster.open(clusterDirectory);
-        return cluster.getEndpoint(siteId == null ? cluster.getSiteIds() : List.of(siteId));
+        return cluster.getEndpoint(List.of(siteId != null ? siteId : selectSite(cluster)));
+    }
+
+    private static int selectSite(LocalCluster cluster) throws IOException {
+        return cluster.getStatuses().stream()
+                .filter(site -> site.pid() != null)
+                .min(Comparator.comparing(site -> !site.state().equals(SiteStatus.ACTIVE)))
+                .orElseThrow(() -> new IOException("no site is running; use `ordo cluster start`"))
+                .id();
     }
 }

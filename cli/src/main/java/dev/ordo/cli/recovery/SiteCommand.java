@@ -33,7 +33,7 @@ public final class SiteCommand {
         String address;
 
         @Option(
-                names = "--output",
+                names = "--output-dir",
                 required = true,
                 paramLabel = "DIR",
                 description = "Receives the site's configuration and certificate; copy it to the site's machine.")
