@@ -59,3 +59,17 @@ One run each, without loss, at 8,000 updates/s; the figures are a far site's.
 
 The host took a third of a core from the sequencer during the last two runs, so their latencies say little. Four times
 the interval saves a site under 0.1 core, and a commit waits for three such intervals. The default stays 1 ms.
+
+## Tried: large payloads off the protocol thread
+
+On the same machines, the sequencer resigned once or twice during each of two bulk loads through its own site, with the
+loader on its machine too. The guess was that encrypting the load for eight peers delayed its heartbeats, so payloads
+above 64 KiB were moved to the catch-up connection, which has threads of its own. Five local sites, 1.9 million rows, on
+a busy machine:
+
+| | load, s | protocol thread, CPU s | payloads that a peer had to request |
+| --- | --- | --- | --- |
+| as it is | 9.5, 9.2 | 2.7, 2.9 | 18, 19 |
+| moved | 7.9, 13.2 | 2.6, 3.1 | 211, 327 |
+
+It saved nothing, and the reordering caused requests, so it was dropped. The cause of the resignations is not known.
