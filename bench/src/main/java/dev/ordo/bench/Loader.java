@@ -17,9 +17,10 @@ import org.postgresql.PGConnection;
 
 /** Replaces the rail tables with freshly generated ones. */
 public final class Loader {
-    private static final int ROWS_PER_TRANSACTION = 4000;
+    private static final int ROWS_PER_TRANSACTION = 2000;
     private static final int MAX_ATTEMPT_COUNT = 300;
-    private static final Set<String> RETRYABLE_STATES = Set.of("40001", "53000", "25006");
+    private static final String UNIQUE_VIOLATION = "23505";
+    private static final Set<String> RETRYABLE_STATES = Set.of("40001", "40003", "53000", "25006", "57P03");
 
     private final Endpoint endpoint;
     private final int connectionCount;
@@ -95,6 +96,9 @@ public final class Loader {
                 }
                 return;
             } catch (SQLException exception) {
+                if (attempt > 1 && UNIQUE_VIOLATION.equals(exception.getSQLState())) {
+                    return; // An earlier attempt with an unknown outcome has committed.
+                }
                 if (attempt == MAX_ATTEMPT_COUNT
                         || !RETRYABLE_STATES.contains(String.valueOf(exception.getSQLState()))) {
                     throw exception;

@@ -73,9 +73,9 @@ public final class DemoCommand implements Callable<Integer> {
 
     private boolean runDemo(LocalCluster cluster) throws IOException, SQLException, InterruptedException {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        // Nine sites need about a core while idle. Each further core carries a share of the load at all nine.
+        // Nine sites and their emulator have a fixed cost. Each further core carries a share of the load at all nine.
         int updateRate =
-                requestedRate != null ? requestedRate : Math.clamp((coreCount - 2) * 400L, 100, FULL_UPDATE_RATE);
+                requestedRate != null ? requestedRate : Math.clamp((coreCount - 4) * 250L, 60, FULL_UPDATE_RATE);
         printStep("Starting %d sites, 20 to 80 ms apart, on %d cores".formatted(SITE_COUNT, coreCount));
         cluster.start();
         System.out.printf(
@@ -84,7 +84,7 @@ public final class DemoCommand implements Callable<Integer> {
         printStep("Loading the rail data");
         // Enough seats that under 10% of the sales meet a sold one.
         double scale = 0.01 + updateRate / 16_000.0;
-        new Loader(cluster.getEndpoint(List.of(1)), Math.clamp(coreCount, 2, 16), System.out)
+        new Loader(cluster.getEndpoint(List.of(1)), Math.clamp(coreCount / 2, 1, 16), System.out)
                 .load(DataSet.ofScale(scale, 0));
 
         printStep("Selling seats at the peak: %,d updates/s and %,d reads/s".formatted(updateRate, 2 * updateRate));

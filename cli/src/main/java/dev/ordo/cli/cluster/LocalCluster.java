@@ -41,6 +41,10 @@ public final class LocalCluster {
 
     private static final long MAX_SITE_MEMORY_BYTES = 8L << 30;
 
+    /** With less than a core for each site, optimizing compilers and concurrent collectors starve the sites. */
+    private static final List<String> SHARED_CORE_JVM_OPTIONS =
+            List.of("-XX:TieredStopAtLevel=1", "-XX:-UseZGC", "-XX:+UseSerialGC", "-Xmn48m");
+
     private final Path directory;
     private final ClusterLayout layout;
     private final NetworkControl network;
@@ -176,6 +180,9 @@ public final class LocalCluster {
         if (process.find().isEmpty()) {
             var jvmOptions = new ArrayList<>(
                     SiteConfiguration.load(getConfigurationFile(site)).getJvmOptions());
+            if (Runtime.getRuntime().availableProcessors() < layout.countSites()) {
+                jvmOptions.addAll(SHARED_CORE_JVM_OPTIONS);
+            }
             String extraOptions = Objects.requireNonNullElse(System.getenv("ORDO_SITE_JAVA_OPTIONS"), "");
             jvmOptions.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(extraOptions));
             process.start(jvmOptions);

@@ -17,7 +17,9 @@ import org.HdrHistogram.Recorder;
  * millisecond, and because senders then wake no thread.
  */
 final class ForwardingLoop implements Runnable {
-    private static final long POLL_INTERVAL_NANOS = 100_000;
+    /** On a small machine, frequent polling would take a large share of the CPU from the sites. */
+    private static final long POLL_INTERVAL_NANOS = Runtime.getRuntime().availableProcessors() > 8 ? 100_000 : 600_000;
+
     private static final long IDLE_POLL_INTERVAL_NANOS = 5_000_000;
 
     private record Connection(DelayedStream forward, DelayedStream backward) {}
