@@ -32,14 +32,12 @@
     <dependency>
       <groupId>org.mariadb.jdbc</groupId>
       <artifactId>mariadb-java-client</artifactId>
-      <version>3.5.6</version>
       <scope>runtime</scope>
     </dependency>
     <!-- The PostgreSQL driver's classes carry these annotations, so the compiler needs them. -->
     <dependency>
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
     </dependency>
   </dependencies>
 </project>

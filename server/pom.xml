@@ -37,7 +37,6 @@
     <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
-      <version>1.10.0</version>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

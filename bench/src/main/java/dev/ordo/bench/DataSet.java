@@ -37,6 +37,12 @@ public record DataSet(int tripCount, long bookingCount, int trainCount) {
                 throw new SQLException("the data set is incomplete; run `ordo bench load`");
             }
             return new DataSet(row.getInt(1), row.getLong(2), row.getInt(3));
+        } catch (SQLException exception) {
+            // The SQLSTATEs of an undefined table in PostgreSQL and in MariaDB.
+            if ("42P01".equals(exception.getSQLState()) || "42S02".equals(exception.getSQLState())) {
+                throw new SQLException("the database has no data set; run `ordo bench load`", exception);
+            }
+            throw exception;
         }
     }
 

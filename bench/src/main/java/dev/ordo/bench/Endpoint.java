@@ -3,10 +3,16 @@ package dev.ordo.bench;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.Properties;
 
 /** A JDBC URL with its credentials. Parameters in the URL take precedence. */
 public record Endpoint(String url, String user, String password) {
+    /** Returns an endpoint whose password is the environment variable {@code ORDO_PASSWORD}, or empty. */
+    public static Endpoint createWithEnvironmentPassword(String url, String user) {
+        return new Endpoint(url, user, Objects.requireNonNullElse(System.getenv("ORDO_PASSWORD"), ""));
+    }
+
     public Connection connect(String applicationName) throws SQLException {
         var properties = new Properties();
         properties.setProperty("user", user);

@@ -13,7 +13,6 @@ import dev.ordo.cli.recovery.VerifyCommand;
 import dev.ordo.cli.site.InitCommand;
 import dev.ordo.cli.site.ServerCommand;
 import dev.ordo.cli.site.StatusCommand;
-import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -47,16 +46,12 @@ public final class Main {
         System.exit(createCommandLine().execute(arguments));
     }
 
-    /** Returns the parser of all commands. A command's exception is printed as one line, with exit code 1. */
+    /** Returns the parser of all commands. A usage error has exit code 2, and a command's exception exit code 1. */
     public static CommandLine createCommandLine() {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
-                    // The message of a file system exception is only the path.
-                    boolean isSelfExplanatory =
-                            exception.getMessage() != null && !(exception instanceof FileSystemException);
-                    commandLine.getErr().println("ordo: " + (isSelfExplanatory ? exception.getMessage() : exception));
-                    return 1;
-                });
+                .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
+                .setExecutionExceptionHandler(
+                        (exception, commandLine, _) -> ErrorReporter.reportFailure(exception, commandLine));
     }
 }

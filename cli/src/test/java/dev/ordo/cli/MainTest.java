@@ -2,17 +2,57 @@ package dev.ordo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MainTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            unknown                                               | 2 | 'unknown'
+            clustre                                               | 2 | did you mean cluster?
+            cluster start                                         | 2 | see `ordo cluster start --help`
+            cluster start --data-dir DIR --sites abc              | 2 | 'abc' is not an int
+            cluster create --data-dir DIR --wan DIR/missing.csv   | 1 | missing.csv: no such file or directory
+            status --config DIR/missing.conf                      | 1 | missing.conf: no such file or directory
+            demo --rate 0                                         | 1 | --rate must be positive
+            history record --data-dir DIR --duration -1           | 1 | --duration must be positive
+            """)
+    void reportsWrongInputInOneLine(String arguments, int expectedExitCode, String expectedText) {
+        assertFailure(arguments, expectedExitCode, expectedText);
+    }
+
     @Test
-    void rejectsUnknownCommand() {
+    void createsNoClusterOnPortInUse() throws IOException {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            int port = listener.getLocalPort();
+            assertFailure(
+                    "cluster start --data-dir DIR --sites 1 --base-port " + (port - 1),
+                    1,
+                    "port " + port + " is in use");
+        }
+    }
+
+    private void assertFailure(String arguments, int expectedExitCode, String expectedText) {
         var errorOutput = new StringWriter();
-        int exitCode =
-                Main.createCommandLine().setErr(new PrintWriter(errorOutput)).execute("unknown");
-        assertThat(exitCode).isEqualTo(2);
-        assertThat(errorOutput.toString()).contains("unknown");
+        int exitCode = Main.createCommandLine()
+                .setErr(new PrintWriter(errorOutput))
+                .execute(arguments.replace("DIR", directory.toString()).split(" "));
+        assertThat(exitCode).isEqualTo(expectedExitCode);
+        assertThat(errorOutput.toString())
+                .hasLineCount(1)
+                .contains(expectedText)
+                .doesNotContain("Exception");
+        assertThat(directory).isEmptyDirectory();
     }
 }

@@ -46,7 +46,6 @@ public final class PgServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        state.acceptedConnectionCount.increment();
                         if (state.startupPermits.tryAcquire()) {
                             channel.pipeline().addLast(new StartupHandler(state, channel));
                         } else {
@@ -81,7 +80,6 @@ public final class PgServer implements AutoCloseable {
     public PgServerStatistics getStatistics() {
         return new PgServerStatistics(
                 state.getSessionCount(),
-                state.acceptedConnectionCount.sum(),
                 state.refusedConnectionCount.sum(),
                 state.authenticationFailureCount.sum(),
                 state.sessionFactory.getStatementCount(),

@@ -4,7 +4,6 @@ package dev.ordo.pgwire;
  * The client listener's counters. All but {@code openSessionCount} are cumulative since the start.
  *
  * @param openSessionCount authenticated connections that are open now
- * @param acceptedConnectionCount accepted TCP connections
  * @param refusedConnectionCount connections refused by the connection limit, the TLS requirement or a drain
  * @param authenticationFailureCount connections refused for a wrong user or password
  * @param statementCount statements executed
@@ -13,7 +12,6 @@ package dev.ordo.pgwire;
  */
 public record PgServerStatistics(
         long openSessionCount,
-        long acceptedConnectionCount,
         long refusedConnectionCount,
         long authenticationFailureCount,
         long statementCount,

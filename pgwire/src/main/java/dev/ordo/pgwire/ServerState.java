@@ -26,7 +26,6 @@ final class ServerState {
     final PgServerConfig config;
     final ClientSessionFactory sessionFactory;
     final Executor workers;
-    final LongAdder acceptedConnectionCount = new LongAdder();
     final LongAdder refusedConnectionCount = new LongAdder();
     final LongAdder authenticationFailureCount = new LongAdder();
     final LongAdder workerTaskCount = new LongAdder();

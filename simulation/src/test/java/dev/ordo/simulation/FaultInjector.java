@@ -63,7 +63,7 @@ final class FaultInjector {
     void start() {
         loop.schedule(loop.random.nextLong(2 * meanIntervalNanos), () -> {
             if (!isStopped) {
-                inject(enabledFaults.get(loop.random.nextInt(enabledFaults.size())), drawVictim());
+                inject(enabledFaults.get(loop.random.nextInt(enabledFaults.size())), drawTargetSite());
                 start();
             }
         });
@@ -95,7 +95,7 @@ final class FaultInjector {
         return sites.get(loop.random.nextInt(sites.size()));
     }
 
-    private SimulatedSite drawVictim() {
+    private SimulatedSite drawTargetSite() {
         int sequencerId = cluster.findSequencerId();
         return sequencerId != 0 && loop.drawChance(0.5) ? cluster.getSite(sequencerId) : drawSite();
     }
@@ -104,23 +104,24 @@ final class FaultInjector {
         return loop.drawDuration(maxDurationNanos / 30, maxDurationNanos);
     }
 
-    private void inject(Fault fault, SimulatedSite victim) {
+    private void inject(Fault fault, SimulatedSite targetSite) {
         long durationNanos = drawDuration();
         long endNanos = loop.getNowNanos() + durationNanos;
-        loop.trace("fault", fault, victim.id, durationNanos / MILLISECOND);
+        loop.trace("fault", fault, targetSite.id, durationNanos / MILLISECOND);
         switch (fault) {
-            case CRASH -> crashTemporarily(victim, durationNanos);
+            case CRASH -> crashTemporarily(targetSite, durationNanos);
             case CRASH_DURING_ELECTION -> {
-                crashTemporarily(victim, durationNanos);
+                crashTemporarily(targetSite, durationNanos);
                 crashNextSequencer(cluster.findSequencerId(), loop.getNowNanos() + 2 * SECOND);
             }
             case TOTAL_OUTAGE -> cluster.getSites().forEach(site -> crashTemporarily(site, drawDuration()));
-            case CLEAN_SHUTDOWN -> shutDown(victim, durationNanos);
-            case PAUSE -> victim.pausedUntilNanos = endNanos;
-            case DISK_STALL -> victim.diskStalledUntilNanos = endNanos;
-            case APPLY_STALL -> victim.applyStalledUntilNanos = endNanos;
-            case DISK_LOSS -> loseDisk(victim, durationNanos);
-            case ISOLATION -> cutLinks((source, destination) -> source == victim.id || destination == victim.id);
+            case CLEAN_SHUTDOWN -> shutDown(targetSite, durationNanos);
+            case PAUSE -> targetSite.pausedUntilNanos = endNanos;
+            case DISK_STALL -> targetSite.diskStalledUntilNanos = endNanos;
+            case APPLY_STALL -> targetSite.applyStalledUntilNanos = endNanos;
+            case DISK_LOSS -> loseDisk(targetSite, durationNanos);
+            case ISOLATION ->
+                cutLinks((source, destination) -> source == targetSite.id || destination == targetSite.id);
             case PARTITION -> {
                 long sides = loop.random.nextLong();
                 cutLinks((source, destination) -> ((sides >> source ^ sides >> destination) & 1) != 0);
@@ -129,13 +130,13 @@ final class FaultInjector {
                 double probability = loop.random.nextDouble(0.6);
                 cutLinks((_, _) -> loop.drawChance(probability));
             }
-            case CHANNEL_CUT -> cutChannel(victim, durationNanos);
+            case CHANNEL_CUT -> cutChannel(targetSite, durationNanos);
             case CONNECTION_RESETS ->
                 cluster.getSites().stream().filter(_ -> loop.drawChance(0.7)).forEach(peer -> {
-                    cluster.closeConnection(victim.id, peer.id);
-                    cluster.closeConnection(peer.id, victim.id);
+                    cluster.closeConnection(targetSite.id, peer.id);
+                    cluster.closeConnection(peer.id, targetSite.id);
                 });
-            case RECONFIGURATION -> reconfigure(victim);
+            case RECONFIGURATION -> reconfigure(targetSite);
         }
     }
 
@@ -228,8 +229,8 @@ final class FaultInjector {
         }
     }
 
-    /** Adds a site, or removes the victim. The number of voters stays within one of the founding number. */
-    private void reconfigure(SimulatedSite victim) {
+    /** Adds a site, or removes the targetSite. The number of voters stays within one of the founding number. */
+    private void reconfigure(SimulatedSite targetSite) {
         SiteProcess proposer = drawSite().process;
         if (proposer == null) {
             return;
@@ -240,8 +241,8 @@ final class FaultInjector {
                 .filter(Configuration.Site::isVoter)
                 .count();
         Configuration next;
-        if (configuration.findSite(victim.id).isPresent() && voterCount >= Math.max(2, siteCount)) {
-            next = configuration.removeSite(victim.id);
+        if (configuration.findSite(targetSite.id).isPresent() && voterCount >= Math.max(2, siteCount)) {
+            next = configuration.removeSite(targetSite.id);
         } else if (configuration.sites().size() <= siteCount) {
             int siteId = loop.random.nextInt(1, siteCount + 2);
             next = configuration.putSite(siteId, "site-" + siteId);

@@ -111,12 +111,12 @@ final class RandomSimulation {
         List<SimulatedSite> survivors = new ArrayList<>(getMembers());
         int sequencerId = cluster.findSequencerId();
         for (int count = (survivors.size() - 1) / 2; count > 0; count--) {
-            SimulatedSite victim = survivors.stream()
+            SimulatedSite targetSite = survivors.stream()
                     .filter(site -> site.id == sequencerId)
                     .findFirst()
                     .orElseGet(() -> survivors.get(loop.random.nextInt(survivors.size())));
-            survivors.remove(victim);
-            failForGood(victim);
+            survivors.remove(targetSite);
+            failForGood(targetSite);
         }
         Set<Integer> committedSiteIds = new HashSet<>();
         for (SimulatedSite site : survivors) {
@@ -126,22 +126,22 @@ final class RandomSimulation {
         await("a bare majority commits", () -> committedSiteIds.size() == survivors.size(), COMMIT_TIMEOUT_NANOS);
     }
 
-    private void failForGood(SimulatedSite victim) {
+    private void failForGood(SimulatedSite targetSite) {
         long endNanos = loop.getNowNanos() + 3600 * SECOND;
         int kind = loop.random.nextInt(5);
-        loop.trace("failForGood", victim.id, kind);
+        loop.trace("failForGood", targetSite.id, kind);
         switch (kind) {
-            case 0 -> cluster.crash(victim.id, 0);
-            case 1 -> cluster.kill(victim.id);
-            case 2 -> victim.pausedUntilNanos = endNanos;
-            case 3 -> victim.diskStalledUntilNanos = endNanos;
+            case 0 -> cluster.crash(targetSite.id, 0);
+            case 1 -> cluster.kill(targetSite.id);
+            case 2 -> targetSite.pausedUntilNanos = endNanos;
+            case 3 -> targetSite.diskStalledUntilNanos = endNanos;
             default -> {
                 for (SimulatedSite other : cluster.getSites()) {
                     if (loop.drawChance(0.5)) {
-                        cluster.network.cutOneWay(victim.id, other.id);
+                        cluster.network.cutOneWay(targetSite.id, other.id);
                     }
                     if (loop.drawChance(0.5)) {
-                        cluster.network.cutOneWay(other.id, victim.id);
+                        cluster.network.cutOneWay(other.id, targetSite.id);
                     }
                 }
             }

@@ -24,7 +24,6 @@ final class SimulatedNetwork {
     private final boolean[][][] isCut = new boolean[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1][Channel.values().length];
     private final long[][][] lastArrivalNanos =
             new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1][Channel.values().length];
-    private final long[] sentBytes = new long[MAX_SITE_COUNT + 1];
 
     SimulatedNetwork(EventLoop loop) {
         this.loop = loop;
@@ -33,10 +32,6 @@ final class SimulatedNetwork {
     void setDelay(int firstId, int secondId, long oneWayNanos) {
         delayNanos[firstId][secondId] = oneWayNanos;
         delayNanos[secondId][firstId] = oneWayNanos;
-    }
-
-    long getSentBytes(int siteId) {
-        return sentBytes[siteId];
     }
 
     void cutChannel(int sourceId, int destinationId, Channel channel) {
@@ -79,7 +74,6 @@ final class SimulatedNetwork {
     /** Runs {@code arrival} once for each copy of the frame that arrives. */
     void transmit(int sourceId, int destinationId, Channel channel, byte[] frame, Runnable arrival) {
         loop.addToDigest(Arrays.hashCode(frame));
-        sentBytes[sourceId] += frame.length;
         if (isCut[sourceId][destinationId][channel.ordinal()] || loop.drawChance(lossProbability)) {
             return;
         }

@@ -31,7 +31,6 @@ public final class TestDatabase implements ExecutionContext {
     private final InMemoryTransaction transaction = new InMemoryTransaction();
     private final Map<List<Integer>, Long> sequenceCounters = new HashMap<>();
     private final Map<Integer, Long> currentSequenceValues = new HashMap<>();
-    private final List<String> notices = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private DeferredConstraints deferredConstraints = new DeferredConstraints();
     private List<String> searchPath = List.of("$user", "public");
@@ -52,10 +51,6 @@ public final class TestDatabase implements ExecutionContext {
     /** Returns the transaction, which holds the reads and writes of the last statement or transaction block. */
     public InMemoryTransaction getTransaction() {
         return transaction;
-    }
-
-    public List<String> getNotices() {
-        return notices;
     }
 
     /** Returns the rows that the last statement was charged for. */
@@ -206,7 +201,7 @@ public final class TestDatabase implements ExecutionContext {
 
     @Override
     public void sendNotice(String severity, SqlException notice) {
-        notices.add(notice.getMessage());
+        // No test compares notices.
     }
 
     @Override

@@ -20,12 +20,6 @@ record LayeredSnapshot(Layers layers, long seqno) implements Snapshot {
     }
 
     @Override
-    public Snapshot retain() {
-        layers.retain();
-        return this;
-    }
-
-    @Override
     public void close() {
         layers.release();
     }

@@ -130,11 +130,6 @@ public final class MemoryStore implements Store {
         }
 
         @Override
-        public Snapshot retain() {
-            return this;
-        }
-
-        @Override
         public void close() {
             // Versions are never reclaimed.
         }

@@ -51,6 +51,9 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
+        if (requestedRate != null && requestedRate <= 0) {
+            throw new IllegalArgumentException("--rate must be positive, not " + requestedRate);
+        }
         Path directory = Files.createTempDirectory("ordo-demo-");
         var layout = ClusterLayout.of(FreePorts.findBasePort(), DelayMatrix.createDefault(SITE_COUNT));
         LocalCluster cluster = LocalCluster.create(directory, layout, PrivateFiles.generatePassword(), Map.of());

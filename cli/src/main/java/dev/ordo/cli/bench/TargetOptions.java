@@ -40,8 +40,9 @@ public final class TargetOptions {
         if (clusterDirectory != null) {
             return LocalCluster.open(clusterDirectory).getEndpoints(failsOver);
         }
-        String password = Objects.requireNonNullElse(System.getenv("ORDO_PASSWORD"), "");
-        return urls.stream().map(url -> new Endpoint(url, user, password)).toList();
+        return urls.stream()
+                .map(url -> Endpoint.createWithEnvironmentPassword(url, user))
+                .toList();
     }
 
     public Path getResultDirectory() {

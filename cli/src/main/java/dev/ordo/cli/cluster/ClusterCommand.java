@@ -59,13 +59,15 @@ public final class ClusterCommand {
         @Nullable
         Path backupDirectory;
 
-        LocalCluster create(Path directory) throws IOException {
+        ClusterLayout createLayout() throws IOException {
+            DelayMatrix matrix = readMatrix(Objects.requireNonNullElse(siteCount, ClusterLayout.DEFAULT_SITE_COUNT));
+            return ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix);
+        }
+
+        LocalCluster create(Path directory, ClusterLayout layout) throws IOException {
             if (backupDirectory != null && System.getenv("ORDO_PASSWORD") == null) {
                 throw new IllegalArgumentException("--restore needs the backup's password in ORDO_PASSWORD");
             }
-            DelayMatrix matrix = readMatrix(Objects.requireNonNullElse(siteCount, ClusterLayout.DEFAULT_SITE_COUNT));
-            var layout =
-                    ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix);
             String password =
                     Objects.requireNonNullElseGet(System.getenv("ORDO_PASSWORD"), PrivateFiles::generatePassword);
             Backup backup = backupDirectory == null ? null : Backup.openVerified(backupDirectory);
@@ -102,7 +104,7 @@ public final class ClusterCommand {
 
     @Command(description = "Writes a new cluster's files without starting it.")
     void create(@Mixin DirectoryOption option, @Mixin CreationOptions creation) throws IOException {
-        creation.create(option.directory);
+        creation.create(option.directory, creation.createLayout());
     }
 
     @Command(description = "Starts or resumes the cluster, and returns when it accepts updates.")
@@ -113,7 +115,9 @@ public final class ClusterCommand {
             cluster = option.open();
             creation.checkCompatible(cluster);
         } else {
-            cluster = creation.create(option.directory);
+            ClusterLayout layout = creation.createLayout();
+            FreePorts.checkPorts(layout);
+            cluster = creation.create(option.directory, layout);
         }
         cluster.start();
         printStatuses(cluster.getStatuses());

@@ -6,7 +6,7 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Finds ports for a temporary cluster. */
+/** Finds and checks the ports of a new cluster. */
 public final class FreePorts {
     private FreePorts() {}
 
@@ -19,6 +19,22 @@ public final class FreePorts {
                         .allMatch(FreePorts::isFree))
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("found no free range of ports between 10000 and 32000"));
+    }
+
+    /** Throws if another program listens on a port of {@code layout}. */
+    static void checkPorts(ClusterLayout layout) throws IOException {
+        for (int site = 1; site <= layout.countSites(); site++) {
+            checkPort(layout.getClientPort(site));
+            checkPort(layout.getPeerPort(site));
+            checkPort(layout.getAdminPort(site));
+        }
+        checkPort(layout.getEmulatorPort());
+    }
+
+    private static void checkPort(int port) throws IOException {
+        if (!isFree(port)) {
+            throw new IOException("port %d is in use or reserved; choose another --base-port".formatted(port));
+        }
     }
 
     private static boolean isFree(int port) {

@@ -27,7 +27,7 @@ final class DiskFaults {
     }
 
     static void restoreOldDisk(FaultInjector faults) throws IOException, InterruptedException {
-        int site = chooseVictim(faults);
+        int site = chooseTargetSite(faults);
         var disk = new SiteDisk(faults.cluster, site);
         faults.kill(Set.of(site));
         disk.saveSnapshot();
@@ -62,14 +62,14 @@ final class DiskFaults {
     }
 
     static void corruptLog(FaultInjector faults) throws IOException, InterruptedException {
-        for (Path file : listFiles(faults, killVictim(faults), "log", "segment-*")) {
+        for (Path file : listFiles(faults, killTargetSite(faults), "log", "segment-*")) {
             overwriteBytes(faults, file);
         }
     }
 
     /** Each segment loses its end, as on a disk that ignores fsync. */
     static void tearLog(FaultInjector faults) throws IOException, InterruptedException {
-        for (Path file : listFiles(faults, killVictim(faults), "log", "segment-*")) {
+        for (Path file : listFiles(faults, killTargetSite(faults), "log", "segment-*")) {
             long length = findUsedLength(file);
             try (var handle = new RandomAccessFile(file.toFile(), "rw")) {
                 handle.setLength(Math.max(0, length - faults.random.nextInt(1, 100_000)));
@@ -79,7 +79,7 @@ final class DiskFaults {
 
     /** The site may exit when it meets the damage, as documented. A restart must then repair it. */
     static void corruptStore(FaultInjector faults) throws IOException, InterruptedException {
-        int site = killVictim(faults);
+        int site = killTargetSite(faults);
         for (Path file : listFiles(faults, site, "store", "*.sst")) {
             overwriteBytes(faults, file);
         }
@@ -98,15 +98,15 @@ final class DiskFaults {
     }
 
     static void fillDisk(FaultInjector faults) throws IOException, InterruptedException, SQLException {
-        int site = chooseVictim(faults);
+        int site = chooseTargetSite(faults);
         var disk = new SiteDisk(faults.cluster, site);
         faults.expectOutage(Set.of(site));
         faults.log("fill the disk of " + site);
         disk.fill();
-        try (var ballast = new Ballast(faults.cluster, faults.chooseSite(Set.of(site)))) {
+        try (var filler = new FillerWriter(faults.cluster, faults.chooseSite(Set.of(site)))) {
             // The log allocates its segments ahead, so the site notices only after more writes.
             faults.waitUntil("the status names site " + site, () -> {
-                ballast.writeRows();
+                filler.writeRows();
                 return isReportedAsFailed(faults, site);
             });
         }
@@ -115,7 +115,7 @@ final class DiskFaults {
     }
 
     static void stallDisk(FaultInjector faults) throws IOException, InterruptedException {
-        int site = chooseVictim(faults);
+        int site = chooseTargetSite(faults);
         var disk = new SiteDisk(faults.cluster, site);
         faults.expectOutage(Set.of(site));
         faults.log("freeze the disk of " + site);
@@ -143,12 +143,12 @@ final class DiskFaults {
         return false;
     }
 
-    private static int chooseVictim(FaultInjector faults) throws IOException, InterruptedException {
+    private static int chooseTargetSite(FaultInjector faults) throws IOException, InterruptedException {
         return faults.random.nextBoolean() ? faults.findSequencer() : faults.chooseFollower();
     }
 
-    private static int killVictim(FaultInjector faults) throws IOException, InterruptedException {
-        int site = chooseVictim(faults);
+    private static int killTargetSite(FaultInjector faults) throws IOException, InterruptedException {
+        int site = chooseTargetSite(faults);
         faults.kill(Set.of(site));
         return site;
     }

@@ -56,7 +56,7 @@ public final class FaultTestRun {
     public List<String> run() throws IOException, SQLException, InterruptedException {
         output.println("loading the data and warming up");
         ListTable.create(cluster.getEndpoint(List.of(1)), history);
-        Ballast.createTable(cluster);
+        FillerWriter.createTable(cluster);
         RailLoad rail =
                 RailLoad.start(cluster, plan.updateRate(), WARM_UP_SECONDS, resultDirectory.resolve("rail.log"));
         RunResult railResult;

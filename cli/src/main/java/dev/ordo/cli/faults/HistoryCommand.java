@@ -53,6 +53,9 @@ public final class HistoryCommand {
                             description = "The number of the first --url's site.")
                     int firstSite)
             throws IOException, SQLException, InterruptedException {
+        if (durationSeconds <= 0) {
+            throw new IllegalArgumentException("--duration must be positive, not " + durationSeconds);
+        }
         var settings = new Recorder.Settings(target.getEndpoints(false), firstSite, clientCount, roamingClientCount);
         try (var _ = Recorder.start(settings, new HistoryDirectory(target.getResultDirectory()))) {
             Thread.sleep(Duration.ofSeconds(durationSeconds));

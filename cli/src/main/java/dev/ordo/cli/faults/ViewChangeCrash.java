@@ -33,8 +33,8 @@ final class ViewChangeCrash {
     private final int expectedInFlightCount;
     private final List<Process> bursts = new ArrayList<>();
     private final Map<Integer, JsonNode> reportsBySite = new ConcurrentHashMap<>();
-    private final AtomicInteger secondVictim = new AtomicInteger();
-    private final CompletableFuture<JsonNode> secondVictimReport = new CompletableFuture<>();
+    private final AtomicInteger secondTargetSite = new AtomicInteger();
+    private final CompletableFuture<JsonNode> secondTargetReport = new CompletableFuture<>();
 
     ViewChangeCrash(FaultInjector faults, int expectedInFlightCount) {
         this.faults = faults;
@@ -56,7 +56,7 @@ final class ViewChangeCrash {
                 throw new IOException("the scenario did not arise: " + String.join("; ", unmetConditions));
             }
         } finally {
-            secondVictimReport.cancel(false);
+            secondTargetReport.cancel(false);
             bursts.forEach(Process::destroyForcibly);
         }
     }
@@ -104,13 +104,13 @@ final class ViewChangeCrash {
         Map<Integer, JsonNode> reports = new TreeMap<>(reportsBySite);
         faults.kill(Set.of(sequencer));
         faults.cluster.getNetwork().blockLinks((source, _) -> source == sequencer);
-        faults.waitUntil("a site enters a new view", secondVictimReport::isDone);
-        faults.kill(Set.of(secondVictim.get()));
+        faults.waitUntil("a site enters a new view", secondTargetReport::isDone);
+        faults.kill(Set.of(secondTargetSite.get()));
 
         long inFlightCount = countInFlight(reports);
         long exclusiveEntryCount = getDurableSeqno(reports, Set.of(sequencer))
                 - getDurableSeqno(reports, Sets.difference(faults.getAllSites(), Set.of(sequencer)));
-        JsonNode report = secondVictimReport.join();
+        JsonNode report = secondTargetReport.join();
         long stableView = report.path("recent_views")
                 .valueStream()
                 .mapToLong(view -> view.path("view").asLong())
@@ -122,7 +122,7 @@ final class ViewChangeCrash {
                                 inFlightCount,
                                 sequencer,
                                 exclusiveEntryCount,
-                                secondVictim.get(),
+                                secondTargetSite.get(),
                                 report.path("view").asLong(),
                                 stableView));
         var unmetConditions = new ArrayList<String>();
@@ -169,12 +169,12 @@ final class ViewChangeCrash {
 
     /** Polls a site's status, and kills it at once if it is the first to pass {@code oldView}. */
     private void watchSite(int site, ProcessHandle process, long oldView) {
-        while (!secondVictimReport.isDone()) {
+        while (!secondTargetReport.isDone()) {
             JsonNode report = faults.cluster.fetchReport(site);
-            if (report.path("view").asLong() > oldView && secondVictim.compareAndSet(0, site)) {
+            if (report.path("view").asLong() > oldView && secondTargetSite.compareAndSet(0, site)) {
                 faults.expectOutage(Set.of(site));
                 process.destroyForcibly();
-                secondVictimReport.complete(report);
+                secondTargetReport.complete(report);
             } else if (!report.isMissingNode()) {
                 reportsBySite.put(site, report);
             }

@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -63,7 +62,7 @@ final class ConnectionOptions {
 
     private Endpoint getEndpoint() throws IOException {
         if (url != null && clusterDirectory == null && siteId == null) {
-            return new Endpoint(url, user, Objects.requireNonNullElse(System.getenv("ORDO_PASSWORD"), ""));
+            return Endpoint.createWithEnvironmentPassword(url, user);
         }
         if (url != null || clusterDirectory == null) {
             throw new IllegalArgumentException("name the site with either --url, or --data-dir and optionally --site");

@@ -9,8 +9,4 @@ import java.util.List;
  *
  * @param modifiers the parenthesized integers, such as precision and scale
  */
-public record TypeName(QualifiedName name, List<Integer> modifiers, boolean isArray) {
-    public static TypeName of(String name) {
-        return new TypeName(QualifiedName.of(name), List.of(), false);
-    }
-}
+public record TypeName(QualifiedName name, List<Integer> modifiers, boolean isArray) {}

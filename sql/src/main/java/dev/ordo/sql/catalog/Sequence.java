@@ -36,6 +36,23 @@ public record Sequence(
 
     @Override
     public Sequence withHeader(ObjectHeader newHeader) {
+        return copy(newHeader, generation, ownerTableOid, ownerColumnId);
+    }
+
+    public Sequence withOwnerColumn(int tableOid, int columnId) {
+        return copy(header, generation, tableOid, columnId);
+    }
+
+    public Sequence withNextGeneration() {
+        return copy(header, generation + 1, ownerTableOid, ownerColumnId);
+    }
+
+    /** Returns these parameters as the next generation of {@code previous}, with its owner column. */
+    public Sequence asSuccessorOf(Sequence previous) {
+        return copy(header, previous.generation + 1, previous.ownerTableOid, previous.ownerColumnId);
+    }
+
+    private Sequence copy(ObjectHeader newHeader, int newGeneration, int tableOid, int columnId) {
         return new Sequence(
                 newHeader,
                 type,
@@ -45,38 +62,8 @@ public record Sequence(
                 maxValue,
                 cacheSize,
                 isCyclic,
-                generation,
-                ownerTableOid,
-                ownerColumnId);
-    }
-
-    public Sequence withOwnerColumn(int tableOid, int columnId) {
-        return new Sequence(
-                header,
-                type,
-                start,
-                increment,
-                minValue,
-                maxValue,
-                cacheSize,
-                isCyclic,
-                generation,
+                newGeneration,
                 tableOid,
                 columnId);
-    }
-
-    public Sequence withNextGeneration() {
-        return new Sequence(
-                header,
-                type,
-                start,
-                increment,
-                minValue,
-                maxValue,
-                cacheSize,
-                isCyclic,
-                generation + 1,
-                ownerTableOid,
-                ownerColumnId);
     }
 }

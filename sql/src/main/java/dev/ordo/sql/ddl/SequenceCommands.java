@@ -114,18 +114,7 @@ final class SequenceCommands {
         Sequence sequence =
                 new Sequence(header, type, start, increment, minValue, maxValue, cacheSize, isCyclic, 0, 0, 0);
         if (previous != null) {
-            sequence = new Sequence(
-                    header,
-                    type,
-                    start,
-                    increment,
-                    minValue,
-                    maxValue,
-                    cacheSize,
-                    isCyclic,
-                    previous.generation() + 1,
-                    previous.ownerTableOid(),
-                    previous.ownerColumnId());
+            sequence = sequence.asSuccessorOf(previous);
         }
         checkBounds(sequence, "START", start);
         updateCounter(sequence, previous, options);

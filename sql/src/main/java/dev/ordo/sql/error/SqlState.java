@@ -203,16 +203,6 @@ public enum SqlState {
         return code;
     }
 
-    /** Returns the constant with the five-character {@code code}, or null. */
-    public static @Nullable SqlState findByCode(String code) {
-        for (SqlState state : values()) {
-            if (state.code.equals(code)) {
-                return state;
-            }
-        }
-        return null;
-    }
-
     /** Returns the constant with a PL/pgSQL condition name such as {@code unique_violation}, or null. */
     public static @Nullable SqlState findByConditionName(String conditionName) {
         String constantName = conditionName.toUpperCase(Locale.ROOT);

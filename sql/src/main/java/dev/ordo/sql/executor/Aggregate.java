@@ -89,7 +89,7 @@ public record Aggregate(
     private Cursor openOrdered(Frame frame, int[] inputSlots) {
         MemoryAccount memory = new MemoryAccount(frame.execution);
         SqlType[] types = HashKey.getTypes(keys);
-        return new Cursor.Forwarding(input.open(frame)) {
+        return new Cursor.Buffering(input.open(frame), memory) {
             private @Nullable Object @Nullable [] firstRowOfNextGroup =
                     source.next() ? frame.saveSlots(inputSlots) : null;
 
@@ -110,12 +110,6 @@ public record Aggregate(
                 firstRowOfNextGroup = hasRow ? frame.saveSlots(inputSlots) : null;
                 group.storeResult(frame);
                 return true;
-            }
-
-            @Override
-            public void close() {
-                super.close();
-                memory.release();
             }
         };
     }

@@ -43,6 +43,22 @@ public interface Cursor extends AutoCloseable {
         }
     }
 
+    /** A forwarding cursor that holds rows or keys, whose memory it releases on close. */
+    abstract class Buffering extends Forwarding {
+        private final MemoryAccount bufferMemory;
+
+        Buffering(Cursor source, MemoryAccount bufferMemory) {
+            super(source);
+            this.bufferMemory = bufferMemory;
+        }
+
+        @Override
+        public void close() {
+            super.close();
+            bufferMemory.release();
+        }
+    }
+
     /** A cursor over saved rows. */
     final class Saved implements Cursor {
         private final Frame frame;

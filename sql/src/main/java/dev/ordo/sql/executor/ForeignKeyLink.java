@@ -125,10 +125,11 @@ public final class ForeignKeyLink {
 
     void recordParentChange(@Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow, Execution execution) {
         if (newRow == null || TableLayout.haveDifference(parentColumns, oldRow, newRow)) {
-            @Nullable Object[] values = selectColumns(oldRow, parentColumns);
+            @Nullable Object[] values = Frame.selectValues(oldRow, parentColumns);
             if (!Call.hasNull(values)) {
                 addEvent(
-                        new Event(this, null, values, newRow == null ? null : selectColumns(newRow, parentColumns)),
+                        new Event(
+                                this, null, values, newRow == null ? null : Frame.selectValues(newRow, parentColumns)),
                         execution);
             }
         }
@@ -151,7 +152,7 @@ public final class ForeignKeyLink {
 
     /** Returns the key that a child row refers to, or null if it refers to none. */
     private @Nullable Object @Nullable [] findReference(@Nullable Object[] row, Execution execution) {
-        @Nullable Object[] values = selectColumns(row, childColumns);
+        @Nullable Object[] values = Frame.selectValues(row, childColumns);
         if (Call.hasNull(values)) {
             if (key.matchFull() && Arrays.stream(values).anyMatch(Objects::nonNull)) {
                 throw createChildViolation(
@@ -160,14 +161,6 @@ public final class ForeignKeyLink {
             return null;
         }
 
-        return values;
-    }
-
-    private static @Nullable Object[] selectColumns(@Nullable Object[] row, int[] columnIndexes) {
-        @Nullable Object[] values = new Object[columnIndexes.length];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = row[columnIndexes[i]];
-        }
         return values;
     }
 
@@ -255,7 +248,7 @@ public final class ForeignKeyLink {
     }
 
     private byte[] encodeParentKey(@Nullable Object[] values) {
-        return IndexLayout.encodeValues(parentPrefix, parentIndex, selectColumns(values, valueIndexes))
+        return IndexLayout.encodeValues(parentPrefix, parentIndex, Frame.selectValues(values, valueIndexes))
                 .toByteArray();
     }
 

@@ -45,9 +45,14 @@ public final class Frame {
 
     @Nullable
     Object[] saveSlots(int[] indexes) {
+        return selectValues(slots, indexes);
+    }
+
+    /** Returns the elements of row at indexes. */
+    static @Nullable Object[] selectValues(@Nullable Object[] row, int[] indexes) {
         @Nullable Object[] values = new Object[indexes.length];
         for (int i = 0; i < indexes.length; i++) {
-            values[i] = slots[indexes[i]];
+            values[i] = row[indexes[i]];
         }
         return values;
     }

@@ -228,7 +228,7 @@ public final class Operators {
             SqlType[] types = HashKey.getTypes(keys);
             Set<Object> seenKeys = new HashSet<>();
             MemoryAccount memory = new MemoryAccount(frame.execution);
-            return new Cursor.Forwarding(input.open(frame)) {
+            return new Cursor.Buffering(input.open(frame), memory) {
                 @Override
                 public boolean next() {
                     while (source.next()) {
@@ -239,12 +239,6 @@ public final class Operators {
                         }
                     }
                     return false;
-                }
-
-                @Override
-                public void close() {
-                    super.close();
-                    memory.release();
                 }
             };
         }
@@ -271,7 +265,7 @@ public final class Operators {
                     }
                 }
             }
-            return new Cursor.Forwarding(left.open(frame)) {
+            return new Cursor.Buffering(left.open(frame), memory) {
                 @Override
                 public boolean next() {
                     while (source.next()) {
@@ -285,12 +279,6 @@ public final class Operators {
                         }
                     }
                     return false;
-                }
-
-                @Override
-                public void close() {
-                    super.close();
-                    memory.release();
                 }
             };
         }

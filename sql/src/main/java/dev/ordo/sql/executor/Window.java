@@ -35,7 +35,7 @@ public record Window(
         List<Ordering> keys = Stream.concat(partition.stream(), order.stream()).toList();
         Comparator<@Nullable Object[]> partitionOrder = Ordering.createComparator(partition, slots.length);
         MemoryAccount memory = new MemoryAccount(frame.execution);
-        return new Cursor.Forwarding(input.open(frame)) {
+        return new Cursor.Buffering(input.open(frame), memory) {
             private List<@Nullable Object[]> rows = List.of();
             private List<@Nullable Object[]> results = List.of();
             private @Nullable Object @Nullable [] firstRowOfNextPartition = readRow();
@@ -79,12 +79,6 @@ public record Window(
                         .map(call -> memory.addRow(window.computeResults(call)))
                         .toList();
                 return true;
-            }
-
-            @Override
-            public void close() {
-                super.close();
-                memory.release();
             }
         };
     }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes incompressible rows, which use up disk space, move the log on, and make a state transfer last. */
-final class Ballast implements AutoCloseable {
+final class FillerWriter implements AutoCloseable {
     private static final int ROW_BYTES = 64 * 1024;
     private static final int ROWS_PER_COMMIT = 8;
     private static final int COMMITS_PER_PASS = 24;
@@ -16,17 +16,17 @@ final class Ballast implements AutoCloseable {
     private final Connection connection;
     private int commitCount;
 
-    Ballast(LocalCluster cluster, int site) throws IOException, SQLException {
-        connection = cluster.getEndpoint(List.of(site)).connect("ballast");
+    FillerWriter(LocalCluster cluster, int site) throws IOException, SQLException {
+        connection = cluster.getEndpoint(List.of(site)).connect("filler");
     }
 
     /** Creates the table with all its rows, 12 MB in all. */
     static void createTable(LocalCluster cluster) throws IOException, SQLException {
-        try (var ballast = new Ballast(cluster, 1);
-                var statement = ballast.connection.createStatement()) {
-            statement.execute("CREATE TABLE ballast (id int PRIMARY KEY, content bytea NOT NULL)");
-            while (ballast.commitCount < COMMITS_PER_PASS) {
-                ballast.writeRows();
+        try (var filler = new FillerWriter(cluster, 1);
+                var statement = filler.connection.createStatement()) {
+            statement.execute("CREATE TABLE filler (id int PRIMARY KEY, content bytea NOT NULL)");
+            while (filler.commitCount < COMMITS_PER_PASS) {
+                filler.writeRows();
             }
         }
     }
@@ -34,7 +34,7 @@ final class Ballast implements AutoCloseable {
     /** Replaces the next rows in one transaction, unless the site refuses it as overload. */
     void writeRows() throws IOException {
         try (var upsert = connection.prepareStatement(
-                "INSERT INTO ballast VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET content = excluded.content")) {
+                "INSERT INTO filler VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET content = excluded.content")) {
             for (int index = 0; index < ROWS_PER_COMMIT; index++) {
                 byte[] content = new byte[ROW_BYTES];
                 ThreadLocalRandom.current().nextBytes(content);
