@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +93,8 @@ final class PeerNetwork implements Network, AutoCloseable {
     @Override
     public void updateConfiguration(Configuration members) {
         members.sites().forEach(member -> transport.putPeer(member.id(), listAddresses(member)));
+        transport.retainPeers(
+                members.sites().stream().map(Configuration.Site::id).collect(Collectors.toSet()));
     }
 
     /** Either address may be the current one: a site is replaced through the order, but moved by editing files. */

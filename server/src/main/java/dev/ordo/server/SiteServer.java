@@ -56,6 +56,7 @@ public final class SiteServer implements AutoCloseable {
         SiteServer server = new SiteServer(configuration);
         try {
             server.startAdminServer();
+            server.directory.syncSiteFiles(configuration);
             server.startSite();
         } catch (IOException | RuntimeException exception) {
             server.close();

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -83,6 +84,7 @@ public final class Transport implements BulkTransport, Closeable {
             .build();
     private final Map<Integer, List<InetSocketAddress>> peerAddresses = new ConcurrentHashMap<>();
     private final Set<Integer> dialedPeerIds = new HashSet<>();
+    private final Set<Integer> removedPeerIds = ConcurrentHashMap.newKeySet();
     private final AtomicReferenceArray<@Nullable LaneConnection> connections =
             new AtomicReferenceArray<>((MAX_SITE_ID + 1) * LANES.length);
     /** The connections with a batch to flush. Protocol thread only. */
@@ -113,8 +115,12 @@ public final class Transport implements BulkTransport, Closeable {
         }
     }
 
-    /** Also carries the latency-critical lanes over UDP, on the same port number. Call it before any connection. */
-    public void enableDatagrams() throws IOException {
+    /**
+     * Also carries the latency-critical lanes over UDP, on the same port number. Call it before any connection.
+     *
+     * @return false if the system permits too small a receive buffer
+     */
+    public boolean enableDatagrams() throws IOException {
         InetSocketAddress address = (InetSocketAddress) listener.getLocalAddress();
         try {
             datagrams = DatagramPort.open(localId, address, receiver, counters).orElse(null);
@@ -124,6 +130,7 @@ public final class Transport implements BulkTransport, Closeable {
         if (datagrams != null) {
             channels.add(datagrams.register(protocolLoop));
         }
+        return datagrams != null;
     }
 
     /** Starts to accept connections. */
@@ -141,11 +148,20 @@ public final class Transport implements BulkTransport, Closeable {
             return;
         }
         peerAddresses.put(peerId, List.copyOf(addresses));
+        removedPeerIds.remove(peerId);
         if (peerId < localId && dialedPeerIds.add(peerId)) {
             for (Lane lane : LANES) {
                 connectorThreads.execute(() -> maintainConnection(peerId, lane));
             }
         }
+    }
+
+    /**
+     * Marks all peers but {@code peerIds} as removed. They get no bulk channel, and are dialed rarely and silently, only
+     * so that they can learn of their removal. Thread-safe.
+     */
+    public synchronized void retainPeers(Set<Integer> peerIds) {
+        removedPeerIds.addAll(Sets.difference(peerAddresses.keySet(), peerIds));
     }
 
     /**
@@ -225,10 +241,15 @@ public final class Transport implements BulkTransport, Closeable {
                     SocketChannel socket = dialPeer(peerId, lane.getChannel());
                     establishLane(socket, peerId, lane, true).closeFuture().await();
                 } catch (IOException exception) {
-                    if (exception instanceof ProtocolException || exception.getCause() instanceof SSLException) {
+                    boolean isRemoved = removedPeerIds.contains(peerId);
+                    if (isRemoved
+                            || exception instanceof ProtocolException
+                            || exception.getCause() instanceof SSLException) {
                         delay = REFUSED_REDIAL_DELAY;
                     }
-                    warnOnce("Cannot connect to site " + peerId, exception);
+                    if (!isRemoved) {
+                        warnOnce("Cannot connect to site " + peerId, exception);
+                    }
                 }
                 Thread.sleep(delay);
             }
@@ -289,7 +310,7 @@ public final class Transport implements BulkTransport, Closeable {
     private void serveBulkChannel(BulkChannel channel) {
         try (channel) {
             Handler handler = bulkHandler;
-            if (handler != null) {
+            if (handler != null && !removedPeerIds.contains(channel.getPeerId())) {
                 handler.serveChannel(channel);
             }
         } catch (IOException exception) {

@@ -3,6 +3,7 @@ package dev.ordo.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import dev.ordo.server.TestSites;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -186,6 +188,40 @@ class TransportTest {
             }
             assertThatThrownBy(() -> channel.receive(TIMEOUT)).hasMessageContaining("closed");
         }
+    }
+
+    @Test
+    void removedPeerGetsNoBulkChannel() throws IOException {
+        Node first = startNode(1, cluster.getConfiguration(1));
+        Node second = startNode(2, cluster.getConfiguration(2));
+        connectNodes(first, second);
+        first.transport().setBulkHandler(channel -> channel.send(new byte[1], TIMEOUT));
+        assertThat(second.transport().openChannel(1, TIMEOUT).receive(TIMEOUT)).hasSize(1);
+        first.transport().retainPeers(Set.of(1));
+        assertThatThrownBy(() -> second.transport().openChannel(1, TIMEOUT).receive(TIMEOUT))
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void carriesMessagesInDatagramsOnceBothEndsAnswer() throws IOException {
+        Node first = startNode(1, cluster.getConfiguration(1));
+        Node second = startNode(2, cluster.getConfiguration(2));
+        assumeTrue(first.transport().enableDatagrams() && second.transport().enableDatagrams());
+        connectNodes(first, second);
+        byte[] message = new byte[5_000];
+        new Random(1).nextBytes(message);
+        TransportCounters counters = first.transport().getCounters();
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> {
+            long datagramCount = counters.getSentDatagramCount();
+            second.send(1, Lane.CONTROL, 0, new byte[1]);
+            first.send(2, Lane.PAYLOAD, 0, message);
+            first.eventLoop().submit(() -> {}).sync();
+            return counters.getSentDatagramCount() - datagramCount >= 4;
+        });
+        first.send(2, Lane.PAYLOAD, 9, message);
+        await().atMost(TIMEOUT).until(() -> second.messages().stream().anyMatch(received -> received.topic() == 9));
+        assertThat(second.messages())
+                .allSatisfy(received -> assertThat(received.bytes()).isEqualTo(message));
     }
 
     private static void connectNodes(Node first, Node second) {

@@ -10,13 +10,20 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Exclusive access to a site's data directory: {@code identity}, {@code vote}, {@code log/} and the store. */
 public final class DataDirectory implements Closeable {
+    private static final String LOCK_FILE_NAME = "lock";
+
     private final Path path;
     private final FileChannel lockFile;
 
@@ -36,7 +43,8 @@ public final class DataDirectory implements Closeable {
         // An operator may have created it, as a mount point. It holds all rows and the password verifiers.
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
         DataDirectory directory = new DataDirectory(
-                path, FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+                path,
+                FileChannel.open(path.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {
             directory.acquireLock();
             directory.checkIdentity(
@@ -70,6 +78,47 @@ public final class DataDirectory implements Closeable {
             // The disk is new or damaged. Without its vote, the site does not vote before it has rejoined.
             Files.deleteIfExists(getVoteFile());
             StateFile.writePortable(file, expectedIdentity.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /**
+     * Makes all files of the site durable, with the directories that lead to them. They may just have been copied to
+     * this machine, and a power loss after the site's first ack must not take its key or its first rows.
+     */
+    public void syncSiteFiles(SiteConfiguration configuration) throws IOException {
+        Set<Path> paths = new LinkedHashSet<>();
+        for (Path root : List.of(path, configuration.getSecurityFiles().directory(), configuration.getFile())) {
+            FileStore fileSystem = Files.getFileStore(root);
+            if (fileSystem.isReadOnly()) {
+                continue;
+            }
+            collectReadableTree(root, paths);
+            for (Path parent = root.getParent();
+                    parent != null && Files.getFileStore(parent).equals(fileSystem);
+                    parent = parent.getParent()) {
+                paths.add(parent);
+            }
+        }
+        // Closing any descriptor of the lock file would release the lock.
+        paths.remove(path.resolve(LOCK_FILE_NAME));
+        for (Path file : paths) {
+            if (Files.isReadable(file)) {
+                try (FileChannel channel = FileChannel.open(file)) {
+                    channel.force(true);
+                }
+            }
+        }
+    }
+
+    /** Skips what this user cannot read, such as {@code lost+found} at a mount point. */
+    private static void collectReadableTree(Path root, Set<Path> paths) throws IOException {
+        paths.add(root);
+        if (Files.isDirectory(root) && Files.isReadable(root)) {
+            try (DirectoryStream<Path> children = Files.newDirectoryStream(root)) {
+                for (Path child : children) {
+                    collectReadableTree(child, paths);
+                }
+            }
         }
     }
 

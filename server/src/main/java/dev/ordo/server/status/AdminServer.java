@@ -12,8 +12,6 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.ordo.server.config.SecurityFiles;
 import dev.ordo.session.HotRow;
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -88,10 +86,7 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private static HttpServer createHttpsServer(SecurityFiles files) throws IOException {
-        JdkSslContext tls = (JdkSslContext) SslContextBuilder.forServer(
-                        files.getSiteCertificate().toFile(), files.getSiteKey().toFile())
-                .sslProvider(SslProvider.JDK)
-                .build();
+        JdkSslContext tls = (JdkSslContext) files.createServerContext();
         HttpsServer server = HttpsServer.create();
         server.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
         return server;

@@ -1,0 +1,70 @@
+package dev.ordo.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import dev.ordo.server.config.SiteConfiguration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the data directory of each released format. Each archive is of a single site that was killed after it had run
+ * {@code statements.sql}: the first part is in its store, and the second only in its log. The birth times in
+ * the vote and the manifest are zeroed, so that the copy is not suspect. Never regenerate an archive.
+ */
+class StoredFormatTest {
+    @ParameterizedTest
+    @ValueSource(strings = "format-1.zip")
+    void opensDataDirectoryOfReleasedFormat(String archiveName, @TempDir Path directory) throws Exception {
+        try (TestSites sites = new TestSites(directory, 1, Map.of())) {
+            replaceData(sites.getConfiguration(1), archiveName);
+            sites.startAll();
+            try (Connection connection = sites.connect(1);
+                    Statement statement = connection.createStatement()) {
+                statement.execute("INSERT INTO booking (trip, passenger) VALUES (2, 'new'); SELECT sell_seat(2)");
+                assertThat(queryText(statement, "SELECT string_agg(line, ';' ORDER BY id) FROM trip_text"))
+                        .isEqualTo("A|5|19.90|2030-01-02 03:04:05|t|{x,y}|{\"cars\": 3};B|2|f");
+                assertThat(queryText(
+                                statement, "SELECT string_agg(passenger, ',' ORDER BY id) FROM booking WHERE trip = 2"))
+                        .isEqualTo("Zoë,logged,new");
+                assertThat(queryText(statement, "SELECT ordo_resolve_request('logged-request')"))
+                        .isEqualTo("committed");
+                assertThat(queryText(statement, "SELECT has_table_privilege('clerk', 'booking', 'INSERT')"))
+                        .isEqualTo("t");
+            }
+        }
+    }
+
+    private static String queryText(Statement statement, String sql) throws SQLException {
+        try (ResultSet result = statement.executeQuery(sql)) {
+            result.next();
+            return result.getString(1);
+        }
+    }
+
+    /** Keeps the new site's {@code identity}, so that no key or certificate has to be stored. */
+    private static void replaceData(SiteConfiguration configuration, String archiveName) throws IOException {
+        Path data = configuration.getDataDirectory();
+        MoreFiles.deleteRecursively(data.resolve("log"));
+        MoreFiles.deleteRecursively(data.resolve("store"));
+        Files.delete(data.resolve("vote"));
+        try (ZipInputStream archive = new ZipInputStream(StoredFormatTest.class.getResourceAsStream(archiveName))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                Path file = data.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(archive, file);
+            }
+        }
+    }
+}
