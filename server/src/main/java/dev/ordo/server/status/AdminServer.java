@@ -3,6 +3,7 @@ package dev.ordo.server.status;
 import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import com.sun.net.httpserver.Authenticator;
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
@@ -52,6 +53,7 @@ public final class AdminServer implements AutoCloseable {
     private final PrometheusRegistry registry;
     private final boolean isLoopback;
     private final HttpServer server;
+    private final Authenticator authenticator;
     /** Platform threads: on a stalled disk, a native read would pin the carriers that the transport needs. */
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("ordo-http").factory());
@@ -72,8 +74,10 @@ public final class AdminServer implements AutoCloseable {
         isLoopback = address.getAddress().isLoopbackAddress();
         server = isLoopback ? HttpServer.create() : createHttpsServer(files);
         HttpContext context = server.createContext("/", this::handleRequest);
+        authenticator = createAuthenticator(files.readMonitorPassword());
+        server.createContext("/login", this::handleRequest).setAuthenticator(authenticator);
         if (!isLoopback) {
-            context.setAuthenticator(createAuthenticator(files.readMonitorPassword()));
+            context.setAuthenticator(authenticator);
         }
         server.setExecutor(executor);
         try {
@@ -137,7 +141,11 @@ public final class AdminServer implements AutoCloseable {
                 yield Response.createText(state == SiteState.ACTIVE ? 200 : 503, state.getLabel());
             }
             case "/status" -> new Response(200, "application/json", StatusJson.encode(status.get()));
-            case "/hot-rows" -> new Response(200, "application/json", StatusJson.encode(hotRows.get()));
+            case "/hot-rows" -> new Response(200, "application/json", StatusJson.encode(listHotRows(exchange)));
+            case "/login" -> {
+                exchange.getResponseHeaders().set("Location", "./");
+                yield Response.createText(303, "authenticated");
+            }
             case "/metrics" -> {
                 ByteArrayOutputStream output = new ByteArrayOutputStream();
                 PrometheusTextFormatWriter.create().write(output, registry.scrape());
@@ -150,6 +158,16 @@ public final class AdminServer implements AutoCloseable {
                 Response.createText(
                         404, "the paths are /, /status, /hot-rows, /metrics, /health/live and /health/ready");
         };
+    }
+
+    /** A row's key is table data, so even on loopback it needs the password. */
+    private List<HotRow> listHotRows(HttpExchange exchange) {
+        if (authenticator.authenticate(exchange) instanceof Authenticator.Success) {
+            return hotRows.get();
+        }
+        return hotRows.get().stream()
+                .map(row -> new HotRow(row.tableName(), "", row.replayCount(), row.abortCount(), row.earlyAbortCount()))
+                .toList();
     }
 
     /** Keeps a web page from reading the unauthenticated port through a host name that it points at loopback. */

@@ -110,6 +110,7 @@ function renderStatus(status) {
 }
 
 function renderHotRows(rows) {
+  document.getElementById("login").hidden = rows.every((row) => row.key_text !== "");
   renderTable("hot-rows", rows.slice(0, MAX_LIST_ROWS).map((row) => [
     createCell(row.table_name),
     createCell(row.key_text),

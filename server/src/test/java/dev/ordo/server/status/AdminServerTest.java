@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.session.HotRow;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +33,10 @@ class AdminServerTest {
                     .contains(" 503 ");
             assertThat(sendRequest(configuration, "GET /../ordo.conf", "localhost"))
                     .contains(" 404 ");
+            assertThat(sendRequest(configuration, "GET /hot-rows", "localhost"))
+                    .contains("seats")
+                    .doesNotContain("(42)");
+            assertThat(sendRequest(configuration, "GET /login", "localhost")).contains(" 401 ");
             assertThat(sendRequest(configuration, "POST /status", "localhost")).contains(" 405 ");
             assertThat(sendRequest(configuration, "GET /status", "other.example"))
                     .contains(" 403 ");
@@ -59,7 +64,7 @@ class AdminServerTest {
                 configuration.getAdminListenAddress(),
                 configuration.getSecurityFiles(),
                 () -> SiteStatus.createStarting(1, "site1"),
-                List::of,
+                () -> List.of(new HotRow("seats", "(id)=(42)", 1, 0, 0)),
                 () -> true,
                 new PrometheusRegistry());
     }

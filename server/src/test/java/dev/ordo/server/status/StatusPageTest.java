@@ -60,8 +60,10 @@ class StatusPageTest {
                             "--user-data-dir=" + directory.resolve("profile"),
                             "--virtual-time-budget=1500",
                             "--dump-dom",
-                            "http://127.0.0.1:%d/"
-                                    .formatted(configuration.getLocalSite().adminPort()))
+                            "http://monitor:%s@127.0.0.1:%d/login"
+                                    .formatted(
+                                            configuration.getSecurityFiles().readMonitorPassword(),
+                                            configuration.getLocalSite().adminPort()))
                     .redirectOutput(document.toFile())
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
