@@ -256,7 +256,7 @@ final class OriginContext implements ExecutionContext {
         if (recording.hasStructuralWrites() && !isInSnapshot(sequence, recording)) {
             value = SequenceStore.reserve(recording, sequence, 1).firstValue();
         } else {
-            long tag = CapturedValues.getSequenceTag(sequence.oid());
+            long tag = CapturedValues.getSequenceTag(sequence);
             ArrayDeque<Long> unused = unusedSequenceValues == null ? null : unusedSequenceValues.get(tag);
             value = capture(
                     tag,

@@ -1,5 +1,7 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.Sequence;
+
 /** The tags of a statement's captured inputs. Replay consumes the values of each tag in the order of their capture. */
 public final class CapturedValues {
     public static final long STATEMENT_TIMESTAMP = -1;
@@ -13,8 +15,8 @@ public final class CapturedValues {
         return tag >= 0;
     }
 
-    /** Returns the tag of the results of {@code nextval} on the sequence with this OID. */
-    public static long getSequenceTag(int sequenceOid) {
-        return Integer.toUnsignedLong(sequenceOid);
+    /** Returns the tag of the results of {@code nextval}. A restarted sequence has another, since it repeats values. */
+    public static long getSequenceTag(Sequence sequence) {
+        return (long) sequence.generation() << Integer.SIZE | Integer.toUnsignedLong(sequence.oid());
     }
 }

@@ -105,7 +105,7 @@ final class ReplayContext implements ExecutionContext {
 
     @Override
     public long nextSequenceValue(Sequence sequence) {
-        return takeCapturedValue(CapturedValues.getSequenceTag(sequence.oid()));
+        return takeCapturedValue(CapturedValues.getSequenceTag(sequence));
     }
 
     @Override
@@ -128,7 +128,7 @@ final class ReplayContext implements ExecutionContext {
 
     @Override
     public void reserveMemory(long byteCount) {
-        throw new Abort("replay needs more than 1 MiB for sorting or hashing");
+        throw new Abort("replay needs more than 1 MiB for sorting, hashing or computed values");
     }
 
     /** Drops the notice: the client has got those of the first execution. */

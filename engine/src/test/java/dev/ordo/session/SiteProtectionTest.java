@@ -131,4 +131,33 @@ class SiteProtectionTest {
 
         assertThat(client.run("SELECT parent FROM children")).containsExactly("b");
     }
+
+    @Test
+    void doesNotReplayWithValueOfRestartedSequence() {
+        client.run("CREATE TABLE tickets (id serial PRIMARY KEY)");
+        client.executeHeld("INSERT INTO tickets DEFAULT VALUES");
+        rival.run("TRUNCATE tickets RESTART IDENTITY");
+
+        assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        assertThat(client.run("INSERT INTO tickets DEFAULT VALUES RETURNING id"))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "repeat('x', 2000000)",
+                "lpad('x', 2000000)",
+                "replace(repeat('x', 2000), 'x', repeat('y', value + 1000))"
+            })
+    void chargesLargeValueToMemoryBudget(String expression) {
+        MemoryBudget memory = cluster.getSite(1).engine.openConnection(client).site.memory;
+        for (long byteCount = 1L << 50; byteCount > 0; byteCount /= 2) {
+            memory.tryReserve(byteCount);
+        }
+
+        assertThat(catchError(() -> client.run("SELECT length(" + expression + ") FROM counters"))
+                        .state())
+                .isEqualTo(SqlState.OUT_OF_MEMORY);
+    }
 }

@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class SettingsTest extends ServerFixture {
     @Test
+    void acceptsTimeZoneAsInterval() throws IOException {
+        String query = "; SELECT '2030-01-01 12:00Z'::timestamptz";
+        assertThat(client.queryRows("SET TIME ZONE INTERVAL '-05:20' HOUR TO MINUTE" + query))
+                .containsExactly("2030-01-01 06:40:00-05:20");
+        assertThat(client.queryRows("SET TIME ZONE INTERVAL '+2' HOUR" + query))
+                .containsExactly("2030-01-01 14:00:00+02");
+        assertThat(client.query("SET TIME ZONE INTERVAL '2'")).contains("E:0A000");
+    }
+
+    @Test
     void changesAreReportedAndFollowTheirTransaction() throws IOException {
         assertThat(client.query("SET TIME ZONE 'europe/berlin'"))
                 .containsExactly("C:SET", "S:TimeZone=Europe/Berlin", "Z:I");

@@ -6,7 +6,9 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
@@ -21,6 +23,7 @@ import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,14 @@ final class DdlServices implements DdlSupport {
             ExpressionKind kind,
             @Nullable SqlType targetType) {
         return TableCompiler.bindExpression(getEnvironment(catalog), table, expression, kind, targetType, execution);
+    }
+
+    @Override
+    public <T> T runAsOwner(Catalog catalog, SchemaObject object, Supplier<T> action) {
+        List<String> searchPath = object instanceof View view
+                ? view.searchPath()
+                : List.of(catalog.getSchema(object.schemaOid()).name(), "public");
+        return execution.runAs(catalog.getRole(object.header().ownerOid()).name(), searchPath, true, action);
     }
 
     @Override

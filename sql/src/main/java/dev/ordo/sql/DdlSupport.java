@@ -6,12 +6,14 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,9 @@ public interface DdlSupport {
             Expression expression,
             ExpressionKind kind,
             @Nullable SqlType targetType);
+
+    /** Runs action with the role and the search path under which the stored definition of object is bound. */
+    <T> T runAsOwner(Catalog catalog, SchemaObject object, Supplier<T> action);
 
     /** Binds query without running it. */
     QueryDescription describeQuery(Catalog catalog, Query query);

@@ -8,6 +8,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +29,19 @@ public final class ClientSession implements AutoCloseable {
     }
 
     static final String RESULT_TYPE_CHANGE_MESSAGE = "cached plan must not change result type";
+
+    /** Throws {@code error} once {@code condition} has completed, or else the error with which that failed. */
+    private record DelayedError(SqlException error, CompletableFuture<?> condition) implements Operation {
+        @Override
+        public Suspension run(ReadMode mode) {
+            if (!condition.isDone()) {
+                return new Suspension.Completion(condition);
+            }
+            throw condition.isCompletedExceptionally() && condition.exceptionNow() instanceof SqlException failure
+                    ? failure
+                    : error;
+        }
+    }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
 
@@ -318,6 +332,11 @@ public final class ClientSession implements AutoCloseable {
         } catch (WouldBlockException e) {
             suspension = Suspension.WORKER;
         } catch (SqlException e) {
+            CompletableFuture<?> visibility = operation instanceof DelayedError ? null : block.confirmDuplicate(e);
+            if (visibility != null) {
+                run(new DelayedError(e, visibility), mode);
+                return;
+            }
             fail(e);
         } catch (StackOverflowError e) {
             fail(new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded"));

@@ -249,6 +249,18 @@ final class TransactionBlock {
         endTransaction(false);
     }
 
+    /**
+     * If {@code error} says at the first statement that the request has committed, returns a future that completes when
+     * all sites of the client show that commit. Returns null otherwise: a refusal at the commit has waited already.
+     */
+    @Nullable
+    CompletableFuture<?> confirmDuplicate(SqlException error) {
+        String requestId = transaction == null ? null : transaction.getOptions().requestId();
+        return requestId != null && error.state() == SqlState.DUPLICATE_REQUEST
+                ? connection.resolveRequest(requestId)
+                : null;
+    }
+
     /** Handles an error: an implicit transaction ends, and a block fails. */
     void fail(boolean keepsImplicitRequestId) {
         hasAttemptedStatement = state != State.IMPLICIT || !keepsImplicitRequestId;

@@ -176,7 +176,10 @@ final class ColumnCommands {
         RowExpression expression =
                 source == null ? null : context.bind(newTable, source, ExpressionKind.CHECK, column.type());
         int columnCount = newTable.columns().size();
-        if (expression != null && (expression.isVolatile() || column.generation() != null)) {
+        // A missing value is stored as text, and that of an object identifier is a name that only a session resolves.
+        boolean isObjectId =
+                (column.type().isArray() ? column.type().elementType() : column.type()).kind() == TypeKind.OBJECT_ID;
+        if (expression != null && (expression.isVolatile() || column.generation() != null || isObjectId)) {
             new TableStorage(context).rewrite(table, newTable, row -> {
                 @Nullable Object[] newRow = Arrays.copyOf(row, columnCount);
                 newRow[columnCount - 1] = expression.evaluate(newRow);

@@ -26,6 +26,7 @@ public final class DdlExecutor {
 
     static String execute(DdlStatement statement, DdlContext context) {
         String commandTag = getCommandTag(statement);
+        StoredCallChecker storedCalls = new StoredCallChecker(context);
         switch (statement) {
             case DdlStatement.CreateSchema create -> new SchemaCommands(context).createSchema(create);
             case DdlStatement.CreateExtension create -> new SchemaCommands(context).createExtension(create.name());
@@ -55,6 +56,11 @@ public final class DdlExecutor {
             case DdlStatement.AdvanceSchemaChange step -> commandTag = new SchemaChangeCommands(context).advance(step);
             case DdlStatement.FinishSchemaChange finish -> new SchemaChangeCommands(context).finish(finish.oid());
             case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
+        }
+        if (statement instanceof DdlStatement.CreateFunction
+                || statement instanceof DdlStatement.Rename
+                || statement instanceof DdlStatement.ChangeSchema) {
+            storedCalls.checkNewNames();
         }
         return commandTag;
     }

@@ -147,7 +147,8 @@ final class ViewCommands {
             }
             String detail = "The view would read other columns.";
             try {
-                if (getColumnDependencies(getDependencies(describe(Parser.parseQuery(view.queryText()))))
+                if (getColumnDependencies(getDependencies(context.support.runAsOwner(
+                                context.getCatalog(), view, () -> describe(Parser.parseQuery(view.queryText())))))
                         .equals(getColumnDependencies(view.dependencies()))) {
                     continue;
                 }

@@ -10,6 +10,8 @@ public enum ConstantContext implements FunctionContext {
     /** A result that differs between the two contexts depends on the time zone. */
     OTHER_TIME_ZONE(SqlTimeZone.ofOffset(-43_020));
 
+    private static final int MAX_VALUE_BYTES = 1 << 20;
+
     @SuppressWarnings("ImmutableEnumChecker")
     private final SqlTimeZone timeZone;
 
@@ -40,6 +42,14 @@ public enum ConstantContext implements FunctionContext {
     @Override
     public long nextRandomLong() {
         throw createNotConstant();
+    }
+
+    /** Leaves a large value to the execution, which has a memory budget. */
+    @Override
+    public void reserveValue(long byteCount) {
+        if (byteCount > MAX_VALUE_BYTES) {
+            throw SqlException.unsupported("computing byteCount=" + byteCount + " in a constant");
+        }
     }
 
     private static SqlException createNotConstant() {

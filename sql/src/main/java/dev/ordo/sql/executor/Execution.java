@@ -28,6 +28,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public static final int MAX_DEPTH = 2000;
 
     private static final int RESERVATION_STEP_BYTES = 1 << 20;
+
+    /** A character may take two bytes, and the next function makes a copy before that is charged. */
+    private static final int HEAP_BYTES_PER_VALUE_BYTE = 4;
+
     private static final int WORK_UNITS_PER_ROW = 256;
 
     private final StatementRunner runner;
@@ -41,6 +45,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private int depth;
     private long memoryBytes;
     private long reservedBytes;
+    private long reservedValueBytes;
     private @Nullable Object statementToken;
 
     /** The size of the values that functions have returned since the last row. */
@@ -174,6 +179,16 @@ public final class Execution implements CatalogContext, ExecutionContext {
     void chargeTransientValue(Object value) {
         transientBytes += Values.estimateSize(value);
         checkMemory(transientBytes);
+        reserveValue(0);
+    }
+
+    @Override
+    public void reserveValue(long byteCount) {
+        long valueBytes = transientBytes + byteCount;
+        if (valueBytes > reservedValueBytes + RESERVATION_STEP_BYTES) {
+            context.reserveMemory((valueBytes - reservedValueBytes) * HEAP_BYTES_PER_VALUE_BYTE);
+            reservedValueBytes = valueBytes;
+        }
     }
 
     /** Adds byteCount, which is negative for a release, to the memory that the statement holds. */

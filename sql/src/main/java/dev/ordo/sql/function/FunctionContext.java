@@ -21,4 +21,7 @@ public interface FunctionContext extends ValueContext {
 
     /** Charges work that grows with the arguments, in units of about one byte processed; throws past the budget. */
     default void chargeWork(long units) {}
+
+    /** Announces a result of about byteCount bytes before it is allocated. Throws if there is no memory for it. */
+    default void reserveValue(long byteCount) {}
 }

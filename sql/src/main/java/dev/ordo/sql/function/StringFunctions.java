@@ -128,16 +128,15 @@ final class StringFunctions {
                 .scalar(call -> call.isNull(0) ? null : expandFormat(call));
         all.define("repeat", TEXT, TEXT, INT4).scalar(call -> {
             long length = call.getText(0).length() * Math.max(0, call.getLong(1));
-            Values.checkLength(length);
-            call.context().chargeWork(length);
+            prepareResult(call.context(), length);
             return call.getText(0).repeat((int) Math.max(0, call.getLong(1)));
         });
         all.define("lpad", TEXT, TEXT, INT4, TEXT)
                 .optional(1)
-                .scalar(call -> pad(call.getText(0), call.getLong(1), call.getText(2, " "), true));
+                .scalar(call -> pad(call.context(), call.getText(0), call.getLong(1), call.getText(2, " "), true));
         all.define("rpad", TEXT, TEXT, INT4, TEXT)
                 .optional(1)
-                .scalar(call -> pad(call.getText(0), call.getLong(1), call.getText(2, " "), false));
+                .scalar(call -> pad(call.context(), call.getText(0), call.getLong(1), call.getText(2, " "), false));
     }
 
     private static void registerSubstrings(Definitions all) {
@@ -256,8 +255,15 @@ final class StringFunctions {
         return text.substring(startIndex, text.offsetByCodePoints(startIndex, Math.clamp(to, start, length) - start));
     }
 
-    private static String pad(String text, long length, String fill, boolean isLeft) {
+    /** Accounts for a result whose length an argument gives, so that it can be much larger than the arguments. */
+    private static void prepareResult(FunctionContext context, long length) {
         Values.checkLength(length);
+        context.chargeWork(length);
+        context.reserveValue(length);
+    }
+
+    private static String pad(FunctionContext context, String text, long length, String fill, boolean isLeft) {
+        prepareResult(context, length);
         long missingCount = length - countCharacters(text);
         if (missingCount <= 0 || fill.isEmpty()) {
             return slice(text, 0, length);
@@ -300,6 +306,7 @@ final class StringFunctions {
             String text = formatArgument(call, index, specifier.group(4));
             int width = specifier.group(3).isEmpty() ? 0 : Integer.parseInt(specifier.group(3));
             Values.checkLength(out.append(pad(
+                            call.context(),
                             text,
                             Math.max(width, countCharacters(text)),
                             " ",

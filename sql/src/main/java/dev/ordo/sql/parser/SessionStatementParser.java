@@ -7,10 +7,15 @@ import dev.ordo.sql.ast.SessionStatement.SetVariable;
 import dev.ordo.sql.ast.SessionStatement.TransactionModes;
 import dev.ordo.sql.ast.TypeName;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses transaction control, settings, prepared statements and cursors. */
 final class SessionStatementParser {
+    private static final Pattern UTC_OFFSET = Pattern.compile("([+-]?)(\\d{1,2})(?::([0-5]\\d))?");
+
     private final Parser parser;
     private final TokenStream tokens;
 
@@ -142,8 +147,8 @@ final class SessionStatementParser {
         if (!tokens.acceptAny("to", "=") && !hasKeywordSyntax) {
             throw tokens.createSyntaxError();
         }
-        if (hasKeywordSyntax && name.equals("timezone") && tokens.isAt("interval")) {
-            throw tokens.createUnsupportedError("SET TIME ZONE INTERVAL");
+        if (hasKeywordSyntax && name.equals("timezone") && tokens.accept("interval")) {
+            return new SetVariable(name, List.of(parseOffsetHours()), isLocal);
         }
         boolean isDefault = tokens.accept("default") || (name.equals("timezone") && tokens.accept("local"));
         String settingName = switch (name) {
@@ -153,6 +158,19 @@ final class SessionStatementParser {
         };
         return new SetVariable(
                 settingName, isDefault ? List.of() : tokens.parseList(tokens::expectOptionValue), isLocal);
+    }
+
+    /** Parses {@code '[+-]hh[:mm]' [HOUR [TO MINUTE]]}, and returns the decimal hours east of UTC. */
+    private String parseOffsetHours() {
+        Matcher offset = UTC_OFFSET.matcher(tokens.expectString());
+        boolean hasHourField = tokens.accept("hour");
+        boolean hasMinuteField = !hasHourField || tokens.accept("to", "minute");
+        // Without a colon, only the qualifier HOUR makes the number mean hours.
+        if (!offset.matches() || hasMinuteField != (offset.group(3) != null)) {
+            throw tokens.createUnsupportedError("this form of SET TIME ZONE INTERVAL");
+        }
+        int minutes = 60 * Integer.parseInt(offset.group(2)) + (hasMinuteField ? Integer.parseInt(offset.group(3)) : 0);
+        return offset.group(1) + String.format(Locale.ROOT, "%.6f", minutes / 60.0);
     }
 
     private String parseVariableName() {

@@ -181,3 +181,8 @@ SELECT count(*) FROM pg_class WHERE relnamespace = 'public'::regnamespace;
 -- 0
 DROP TABLE pg_class;
 -- ERROR 42501
+CREATE TABLE object_references (id int PRIMARY KEY)
+INSERT INTO object_references VALUES (1)
+ALTER TABLE object_references ADD target regclass DEFAULT 'object_references', ADD kinds regtype[] DEFAULT '{int4}'
+SELECT id FROM object_references WHERE target = 'object_references'::regclass AND kinds[1] = 'int4'::regtype
+-- 1
