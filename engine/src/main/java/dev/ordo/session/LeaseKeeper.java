@@ -37,6 +37,10 @@ final class LeaseKeeper {
     private final long storedOrderedTimeMillis;
 
     private volatile long deadlineNanos;
+
+    /** The deadline of the last lease that was valid on arrival. Renewals that arrive expired do not prolong a wait. */
+    private volatile long graceStartNanos;
+
     private volatile boolean hasHeldLease;
     private volatile boolean isRevoked;
 
@@ -52,6 +56,7 @@ final class LeaseKeeper {
         this.digests = digests;
         this.rowIds = rowIds;
         this.deadlineNanos = scheduler.getNanoTime();
+        this.graceStartNanos = deadlineNanos;
         this.nextRenewalNanos = deadlineNanos;
         try (Snapshot snapshot = store.acquireSnapshot()) {
             storedOrderedTimeMillis =
@@ -122,13 +127,14 @@ final class LeaseKeeper {
             deadlineNanos = sendNanos + DURATION_NANOS;
             hasHeldLease = true;
             if (isCurrent()) {
+                graceStartNanos = deadlineNanos;
                 signalChange();
             }
         }
     }
 
     private boolean isGracePeriodOver(long nowNanos) {
-        return nowNanos - deadlineNanos >= GRACE_NANOS || isRevoked;
+        return nowNanos - graceStartNanos >= GRACE_NANOS || isRevoked;
     }
 
     private void signalChange() {
