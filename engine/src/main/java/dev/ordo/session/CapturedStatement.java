@@ -1,6 +1,7 @@
 package dev.ordo.session;
 
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.CapturedValues;
 import java.util.List;
@@ -17,6 +18,7 @@ record CapturedStatement(
         String roleName,
         List<String> searchPath,
         SqlTimeZone timeZone,
+        IntervalStyle intervalStyle,
         long[] capturedValues,
         QueryResult result,
         boolean hasNotices) {

@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ public interface ClientContext {
     List<String> getSearchPath();
 
     SqlTimeZone getTimeZone();
+
+    IntervalStyle getIntervalStyle();
 
     /** Returns the result of {@code pg_backend_pid()}. */
     int getProcessId();

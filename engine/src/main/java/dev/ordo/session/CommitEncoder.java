@@ -118,8 +118,8 @@ final class CommitEncoder {
             return null; // The digest does not cover what the notices have shown.
         }
         PreparedSql statement = captured.statement();
-        StatementDefinition definition =
-                StatementDefinition.create(statement, captured.roleName(), captured.searchPath(), captured.timeZone());
+        StatementDefinition definition = StatementDefinition.create(
+                statement, captured.roleName(), captured.searchPath(), captured.timeZone(), captured.intervalStyle());
         if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
             return null;
         }

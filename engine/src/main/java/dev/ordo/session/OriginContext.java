@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
@@ -159,6 +160,7 @@ final class OriginContext implements ExecutionContext {
                 getRoleName(),
                 getSearchPath(),
                 getTimeZone(),
+                getIntervalStyle(),
                 values,
                 result,
                 noticeByteCount > 0);
@@ -211,6 +213,11 @@ final class OriginContext implements ExecutionContext {
     @Override
     public List<String> getSearchPath() {
         return client.getSearchPath();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return client.getIntervalStyle();
     }
 
     @Override

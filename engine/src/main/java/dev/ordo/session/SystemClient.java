@@ -1,6 +1,7 @@
 package dev.ordo.session;
 
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.StateMachine;
 import java.util.List;
@@ -36,6 +37,11 @@ public class SystemClient implements ClientContext {
     @Override
     public List<String> getSearchPath() {
         return SEARCH_PATH;
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return IntervalStyle.POSTGRES;
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +72,11 @@ final class ReplayContext implements ExecutionContext {
     @Override
     public List<String> getSearchPath() {
         return Objects.requireNonNull(definition).searchPath();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return Objects.requireNonNull(definition).intervalStyle();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
@@ -21,6 +22,7 @@ public final class StatementDefinition {
             String roleName,
             List<String> searchPath,
             SqlTimeZone timeZone,
+            IntervalStyle intervalStyle,
             String text,
             List<@Nullable SqlType> declaredTypes,
             int[] parameterOids,
@@ -56,8 +58,13 @@ public final class StatementDefinition {
     }
 
     /** Creates the definition of statement under the given session settings. */
+    @SuppressWarnings("EnumOrdinal")
     public static StatementDefinition create(
-            PreparedSql statement, String roleName, List<String> searchPath, SqlTimeZone timeZone) {
+            PreparedSql statement,
+            String roleName,
+            List<String> searchPath,
+            SqlTimeZone timeZone,
+            IntervalStyle intervalStyle) {
         ByteWriter out = new ByteWriter(statement.getText().length() + 96);
         out.writeString(roleName).writeVarInt(searchPath.size());
         searchPath.forEach(out::writeString);
@@ -66,6 +73,10 @@ public final class StatementDefinition {
         statement.getParameterTypes().forEach(type -> out.writeVarInt(type.oid()));
         out.writeVarInt(statement.getColumns().size());
         statement.getColumns().forEach(column -> out.writeVarInt(column.type().oid()));
+        if (intervalStyle != IntervalStyle.POSTGRES) {
+            // The last field is omitted if it has its default value.
+            out.writeVarInt(intervalStyle.ordinal());
+        }
         return new StatementDefinition(out.toByteArray());
     }
 
@@ -86,6 +97,7 @@ public final class StatementDefinition {
         return decoded;
     }
 
+    @SuppressWarnings("EnumOrdinal")
     private Fields decodeFields() {
         ByteReader in = new ByteReader(encoding);
         String roleName = in.readString();
@@ -98,7 +110,11 @@ public final class StatementDefinition {
         for (int oid : parameterOids) {
             declaredTypes.add(Types.findByOid(oid));
         }
-        return new Fields(roleName, List.of(searchPath), timeZone, text, declaredTypes, parameterOids, readOids(in));
+        int[] columnOids = readOids(in);
+        IntervalStyle intervalStyle =
+                in.hasRemaining() ? IntervalStyle.values()[in.readVarInt()] : IntervalStyle.POSTGRES;
+        return new Fields(
+                roleName, List.of(searchPath), timeZone, intervalStyle, text, declaredTypes, parameterOids, columnOids);
     }
 
     private static int[] readOids(ByteReader in) {

@@ -4,6 +4,7 @@ import static dev.ordo.session.TestClient.catchError;
 import static dev.ordo.session.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.statemachine.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +48,17 @@ class ReplayTest {
                 .containsExactly("300,300");
         assertThat(rival.run("SELECT table_name, key, replays > 250, aborts FROM ordo_hot_rows"))
                 .containsExactly("public.stock,(id)=(1),true,0");
+    }
+
+    @Test
+    void replaysWithTheIntervalStyleOfTheSession() {
+        client.intervalStyle = IntervalStyle.ISO_8601;
+        client.execute("UPDATE stock SET note = make_interval(days => sold)::text WHERE id = 1");
+        rival.run(INCREMENT, 1);
+        client.commit();
+        cluster.settle();
+
+        assertThat(rival.run("SELECT note FROM stock WHERE id = 1")).containsExactly("P1D");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 final class TestClient extends SystemClient {
     final List<String> notices = new ArrayList<>();
     TransactionOptions options = TransactionOptions.DEFAULT;
+
+    IntervalStyle intervalStyle = IntervalStyle.POSTGRES;
 
     private final VirtualCluster cluster;
     private final Connection connection;
@@ -49,6 +52,11 @@ final class TestClient extends SystemClient {
     @Override
     public void sendNotice(String severity, SqlException notice) {
         notices.add(severity + ": " + notice.getMessage());
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return intervalStyle;
     }
 
     /** Returns the open transaction, and begins one if there is none. */

@@ -11,7 +11,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the scripts in {@code comparison/} with PostgreSQL. A line that is not indented starts a statement. */
 class ScriptedComparisonTest {
     @ParameterizedTest
-    @ValueSource(strings = {"queries", "modifications", "routines", "expressions", "idioms"})
+    @ValueSource(
+            strings = {
+                "queries",
+                "modifications",
+                "routines",
+                "expressions",
+                "idioms",
+                "order_entry",
+                "hotel",
+                "edge_cases"
+            })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =
                 Resources.toString(getClass().getResource("/comparison/" + name + ".sql"), StandardCharsets.UTF_8);

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import java.net.InetAddress;
 import java.util.EnumMap;
@@ -83,6 +84,11 @@ final class SessionContext implements ClientContext {
     @Override
     public List<String> getSearchPath() {
         return settings.getValues().getSearchPath();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return settings.getValues().getIntervalStyle();
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.ordo.session.Transaction;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -23,6 +24,11 @@ final class SessionValueContext implements ValueContext {
     SessionValueContext(SessionContext context, Supplier<@Nullable Transaction> writingTransaction) {
         this.context = context;
         this.writingTransaction = writingTransaction;
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return context.getIntervalStyle();
     }
 
     @Override

@@ -90,14 +90,15 @@ public sealed interface DdlStatement extends Statement {
         IN,
         OUT,
         INOUT,
-        TABLE;
+        TABLE,
+        VARIADIC;
 
         public boolean isInput() {
-            return this == IN || this == INOUT;
+            return this == IN || this == INOUT || this == VARIADIC;
         }
 
         public boolean isOutput() {
-            return this != IN;
+            return this != IN && this != VARIADIC;
         }
     }
 

@@ -59,8 +59,14 @@ public sealed interface DmlStatement extends Statement
     /**
      * {@code column = value}. The parser splits {@code (a, b) = (x, y)} into single assignments, so
      * several {@code columns} occur only with an {@link Expression.ScalarSubquery}.
+     *
+     * @param subscripts select the part of the only column that is assigned; empty for all of it
      */
-    record Assignment(List<String> columns, Expression value) {}
+    record Assignment(List<String> columns, List<Expression> subscripts, Expression value) {
+        public Assignment(List<String> columns, Expression value) {
+            this(columns, List.of(), value);
+        }
+    }
 
     /**
      * {@code ON CONFLICT [(targets) [WHERE targetPredicate] | ON CONSTRAINT constraintName] action}.

@@ -140,6 +140,9 @@ public sealed interface Expression {
     /** {@code name => value}, valid only as a function argument. */
     record NamedArgument(String name, Expression value) implements Expression {}
 
+    /** {@code VARIADIC array}, valid only as the last argument of a function. */
+    record VariadicArgument(Expression array) implements Expression {}
+
     /**
      * A call of a scalar, aggregate, window or set-returning function.
      *

@@ -1,6 +1,7 @@
 package dev.ordo.sql.ast;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type as written in SQL. The parser maps the standard's spellings to the names in pg_type:
@@ -8,5 +9,14 @@ import java.util.List;
  * character varying} is {@code varchar}, and {@code char} is {@code bpchar} with modifier 1.
  *
  * @param modifiers the parenthesized integers, such as precision and scale
+ * @param columnName if not null, the type is {@code name.columnName%TYPE}
  */
-public record TypeName(QualifiedName name, List<Integer> modifiers, boolean isArray) {}
+public record TypeName(
+        QualifiedName name,
+        List<Integer> modifiers,
+        boolean isArray,
+        @Nullable String columnName) {
+    public TypeName(QualifiedName name, List<Integer> modifiers, boolean isArray) {
+        this(name, modifiers, isArray, null);
+    }
+}

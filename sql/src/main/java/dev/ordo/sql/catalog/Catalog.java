@@ -235,10 +235,16 @@ public final class Catalog {
         List<TypeName> typeNames = name.argumentTypes();
         if (typeNames != null && !routines.isEmpty()) {
             List<SqlType> types = typeNames.stream()
-                    .map(typeName -> getType(typeName, searchPath))
+                    .map(typeName ->
+                            findRowType(typeName, searchPath) != null ? Types.RECORD : getType(typeName, searchPath))
                     .toList();
             return routines.stream()
                     .filter(routine -> routine.hasInputTypes(types))
+                    .filter(routine -> routine.getInputRelationOids()
+                            .equals(typeNames.stream()
+                                    .<@Nullable Relation>map(typeName -> findRowType(typeName, searchPath))
+                                    .map(relation -> relation == null ? 0 : relation.oid())
+                                    .toList()))
                     .findFirst()
                     .orElse(null);
         }
@@ -268,6 +274,15 @@ public final class Catalog {
     /** Returns the type called {@code typeName}, with its modifiers, or null. */
     public @Nullable SqlType findType(TypeName typeName, List<String> searchPath) {
         QualifiedName name = typeName.name();
+        if (typeName.columnName() != null) {
+            Column column = getRelation(name, searchPath).findColumn(typeName.columnName());
+            if (column == null) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" of relation \"%s\" does not exist".formatted(typeName.columnName(), name));
+            }
+            return column.type();
+        }
         SqlType type =
                 name.schema() == null || name.schema().equals("pg_catalog") ? Types.findByName(name.name()) : null;
         if (type == null) {
@@ -279,6 +294,13 @@ public final class Catalog {
         }
         type = Types.applyModifiers(type, typeName.modifiers());
         return typeName.isArray() ? type.arrayType() : type;
+    }
+
+    /** Returns the relation whose row type {@code typeName} denotes, or null. */
+    public @Nullable Relation findRowType(TypeName typeName, List<String> searchPath) {
+        return typeName.isArray() || findType(typeName, searchPath) != null
+                ? null
+                : findRelation(typeName.name(), searchPath);
     }
 
     /** Returns the type called {@code typeName}, with its modifiers, or throws 42704 or 0A000. */

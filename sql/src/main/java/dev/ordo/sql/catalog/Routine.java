@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.type.SqlType;
@@ -43,12 +44,17 @@ public record Routine(
         VOLATILE
     }
 
-    /** One input or output parameter. */
+    /**
+     * One input or output parameter.
+     *
+     * @param relationOid the table or view whose row type it has, or 0. {@code type} is then record
+     */
     public record Parameter(
             @Nullable String name,
             ParameterMode mode,
             SqlType type,
-            @Nullable SourceExpression defaultValue) {}
+            @Nullable SourceExpression defaultValue,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int relationOid) {}
 
     /** Returns the parameters that a call supplies. */
     public List<Parameter> getInputParameters() {
@@ -60,6 +66,11 @@ public record Routine(
     /** Returns the types that identify the routine among those with its name. */
     public List<SqlType> getInputTypes() {
         return getInputParameters().stream().map(Parameter::type).toList();
+    }
+
+    /** Returns the {@code relationOid} of each input parameter. */
+    public List<Integer> getInputRelationOids() {
+        return getInputParameters().stream().map(Parameter::relationOid).toList();
     }
 
     /** Returns whether the input parameters have {@code types}, whatever their modifiers. */
@@ -79,7 +90,8 @@ public record Routine(
                                 parameter.name(),
                                 parameter.mode(),
                                 parameter.type(),
-                                mapper.apply(parameter.defaultValue())))
+                                mapper.apply(parameter.defaultValue()),
+                                parameter.relationOid()))
                 .toList();
         return copy(header, newParameters);
     }

@@ -76,6 +76,7 @@ final class DependencyFinder {
                         || usesType(routine.returnType(), object)
                         || routine.parameters().stream()
                                 .anyMatch(parameter -> usesType(parameter.type(), object)
+                                        || parameter.relationOid() == object.oid()
                                         || refersTo(null, parameter.defaultValue(), object));
             default -> false;
         };

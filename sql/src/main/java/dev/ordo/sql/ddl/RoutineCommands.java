@@ -2,10 +2,10 @@ package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TypeName;
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
@@ -34,14 +34,14 @@ final class RoutineCommands {
 
     void createRoutine(DdlStatement.CreateFunction statement) {
         Schema schema = context.getCreationSchema(statement.name());
-        List<Routine.Parameter> parameters = createParameters(statement.parameters());
-        Relation returnRelation = findReturnRelation(statement.returnType());
+        List<Routine.Parameter> parameters = createParameters(statement.parameters(), statement.isProcedure());
+        Relation returnRelation = findRowType(statement.returnType());
         Routine routine = new Routine(
                 context.createHeader(schema, statement.name().name())
                         .withGrants(List.of(new Grant(Role.PUBLIC_OID, Privilege.EXECUTE))),
                 statement.isProcedure(),
                 parameters,
-                returnRelation != null ? Types.RECORD : getReturnType(statement, parameters),
+                getReturnType(statement, parameters),
                 returnRelation != null ? returnRelation.oid() : 0,
                 statement.returnsSet(),
                 Routine.Language.valueOf(statement.language().toUpperCase(Locale.ROOT)),
@@ -52,6 +52,9 @@ final class RoutineCommands {
                 statement.searchPath());
         Routine existing = findOverload(schema, routine.name(), routine.getInputTypes());
         if (existing != null) {
+            if (!existing.getInputRelationOids().equals(routine.getInputRelationOids())) {
+                throw SqlException.unsupported("an overload that differs only in row types");
+            }
             if (!statement.orReplace()) {
                 throw createDuplicateError(routine.name());
             }
@@ -75,7 +78,8 @@ final class RoutineCommands {
                 .orElse(null);
     }
 
-    private List<Routine.Parameter> createParameters(List<DdlStatement.FunctionParameter> definitions) {
+    private List<Routine.Parameter> createParameters(
+            List<DdlStatement.FunctionParameter> definitions, boolean isProcedure) {
         if (definitions.size() > MAX_PARAMETER_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_ARGUMENTS,
@@ -84,12 +88,21 @@ final class RoutineCommands {
         List<Routine.Parameter> parameters = new ArrayList<>();
         boolean hasSeenDefault = false;
         for (DdlStatement.FunctionParameter definition : definitions) {
-            SqlType type = context.getType(definition.type()).withoutModifier();
-            if (type.kind() == TypeKind.PSEUDO || type.kind() == TypeKind.RECORD) {
+            Relation relation = findRowType(definition.type());
+            SqlType type = relation != null
+                    ? Types.RECORD
+                    : context.getType(definition.type()).withoutModifier();
+            if (relation == null && (type.kind() == TypeKind.PSEUDO || type.kind() == TypeKind.RECORD)) {
                 throw SqlException.unsupported("a function parameter of type " + type);
             }
             boolean isInput = definition.mode().isInput();
+            checkDefinition(
+                    definition.mode() != ParameterMode.VARIADIC || type.isArray(),
+                    "VARIADIC parameter must be an array");
             for (Routine.Parameter other : parameters) {
+                checkDefinition(
+                        other.mode() != ParameterMode.VARIADIC || !(isInput || isProcedure),
+                        "VARIADIC parameter must be the last input parameter");
                 boolean sharesDirection = (isInput && other.mode().isInput())
                         || (definition.mode().isOutput() && other.mode().isOutput());
                 checkDefinition(
@@ -110,16 +123,14 @@ final class RoutineCommands {
                     type,
                     defaultValue == null
                             ? null
-                            : context.prepareForStorage(null, defaultValue, ExpressionKind.DEFAULT, type)));
+                            : context.prepareForStorage(null, defaultValue, ExpressionKind.DEFAULT, type),
+                    relation == null ? 0 : relation.oid()));
         }
         return List.copyOf(parameters);
     }
 
-    private @Nullable Relation findReturnRelation(@Nullable TypeName returnType) {
-        Catalog catalog = context.getCatalog();
-        return returnType == null || returnType.isArray() || catalog.findType(returnType, context.searchPath) != null
-                ? null
-                : catalog.findRelation(returnType.name(), context.searchPath);
+    private @Nullable Relation findRowType(@Nullable TypeName typeName) {
+        return typeName == null ? null : context.getCatalog().findRowType(typeName, context.searchPath);
     }
 
     private SqlType getReturnType(DdlStatement.CreateFunction statement, List<Routine.Parameter> parameters) {
@@ -128,7 +139,9 @@ final class RoutineCommands {
                 .toList();
         SqlType declared = statement.returnType() == null
                 ? null
-                : context.getType(statement.returnType()).withoutModifier();
+                : findRowType(statement.returnType()) != null
+                        ? Types.RECORD
+                        : context.getType(statement.returnType()).withoutModifier();
         if (outputs.isEmpty()) {
             checkDefinition(declared != null || statement.isProcedure(), "function result type must be specified");
             if (declared != null && declared.kind() == TypeKind.PSEUDO && !declared.isSameAs(Types.VOID)) {
@@ -158,10 +171,10 @@ final class RoutineCommands {
 
     private static List<String> describeOutputs(Routine routine) {
         List<Routine.Parameter> outputs = routine.getOutputParameters();
-        return outputs.size() < 2
+        return outputs.size() < 2 && outputs.stream().allMatch(output -> output.relationOid() == 0)
                 ? List.of()
                 : outputs.stream()
-                        .map(output -> output.name() + " " + output.type().oid())
+                        .map(output -> output.name() + " " + output.type().oid() + " " + output.relationOid())
                         .toList();
     }
 

@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -225,6 +226,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public @Nullable String findObjectName(SqlType type, long oid) {
         return new ObjectNames(catalog, getExpandedSearchPath()).findName(type, oid);
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return context.getIntervalStyle();
     }
 
     @Override

@@ -37,9 +37,19 @@ public record RoutineBody(Routine routine, SqlType resultType)
         List<SqlType.Field> fields = new ArrayList<>();
         for (Routine.Parameter parameter : routine.getOutputParameters()) {
             fields.add(new SqlType.Field(
-                    Objects.requireNonNullElse(parameter.name(), "column" + (fields.size() + 1)), parameter.type()));
+                    Objects.requireNonNullElse(parameter.name(), "column" + (fields.size() + 1)),
+                    getParameterType(catalog, parameter)));
         }
-        return fields.size() > 1 ? SqlType.createRecord(fields) : routine.returnType();
+        return fields.size() > 1
+                ? SqlType.createRecord(fields)
+                : fields.isEmpty() ? routine.returnType() : fields.getFirst().type();
+    }
+
+    /** Returns the type of parameter, with the fields of a row type. */
+    public static SqlType getParameterType(Catalog catalog, Routine.Parameter parameter) {
+        return parameter.relationOid() == 0
+                ? parameter.type()
+                : getRowType(catalog.getObject(parameter.relationOid(), Relation.class));
     }
 
     /** Returns the record type of the rows of relation. */

@@ -105,9 +105,8 @@ final class DateTimeFunctions {
             all.define("isfinite", BOOL, type).unary((Long value) -> DateTimes.isFinite(value));
             all.define("date_bin", type, INTERVAL, type, type)
                     .scalar(call -> computeBin((Interval) call.get(0), call.getLong(1), call.getLong(2)));
-            all.define("overlaps", BOOL, type, type, type, type)
-                    .scalar(call -> isOverlapping(call.getLong(0), call.getLong(1), call.getLong(2), call.getLong(3)));
         }
+        PeriodOverlap.register(all);
         all.define("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ)
                 .binary((String zone, Long value) ->
                         SqlTimeZone.parseWithAbbreviations(zone).toLocal(value));
@@ -238,14 +237,5 @@ final class DateTimeFunctions {
                 ? DateTimes.checkTimestamp(
                         value - Math.floorMod(Math.floorMod(value, strideMicros) - phase, strideMicros))
                 : value;
-    }
-
-    private static boolean isOverlapping(long firstFrom, long firstTo, long secondFrom, long secondTo) {
-        long firstStart = Math.min(firstFrom, firstTo);
-        long secondStart = Math.min(secondFrom, secondTo);
-        return firstStart == secondStart
-                || (firstStart > secondStart
-                        ? firstStart < Math.max(secondFrom, secondTo)
-                        : secondStart < Math.max(firstFrom, firstTo));
     }
 }

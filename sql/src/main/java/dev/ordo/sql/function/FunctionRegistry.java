@@ -113,6 +113,8 @@ public final class FunctionRegistry {
         JsonAccessors.register(all);
         JsonConstructors.register(all);
         JsonbEditors.register(all);
+        JsonRecords.register(all);
+        JsonFormatters.register(all);
         GenericFunctions.register(all);
         AggregateFunctions.register(all);
         all.addAlias("mod", "%");

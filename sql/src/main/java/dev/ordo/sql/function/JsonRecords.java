@@ -8,26 +8,46 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** json_to_record, json_to_recordset and their jsonb forms, whose result type comes from a column definition list. */
+/** The functions that convert JSON to records, whose type comes from a column definition list or a base record. */
 public final class JsonRecords {
     private JsonRecords() {}
 
+    static void register(Definitions all) {
+        for (SqlType type : List.of(Types.JSON, Types.JSONB)) {
+            all.define(type.name() + "_populate_record", Types.ANYELEMENT, Types.ANYELEMENT, type)
+                    .nullable()
+                    .stable()
+                    .scalar(call -> call.isNull(1)
+                            ? call.values()[0]
+                            : toRecord(getRoot(call.get(1)), getShape(call), call.values()[0], call.context()));
+            all.define(type.name() + "_populate_recordset", Types.ANYELEMENT, Types.ANYELEMENT, type)
+                    .nullable()
+                    .stable()
+                    .rows(call -> call.isNull(1)
+                            ? List.of()
+                            : toRecords(getRoot(call.get(1)), getShape(call), call.values()[0], call.context()));
+        }
+    }
+
+    private static SqlType getShape(Definitions.Call call) {
+        SqlType type = call.types().getFirst();
+        if (type.fields().isEmpty()) {
+            throw new SqlException(SqlState.DATATYPE_MISMATCH, "the first argument must have a row type, not " + type);
+        }
+        return type;
+    }
+
     /** Returns the function called name with the fields of shape, or null if name is none of these functions. */
     public static @Nullable ResolvedFunction find(String name, SqlType shape) {
-        FunctionBody.Unary toRecord = (context, json) -> toRecord(getRoot(json), shape, context);
-        FunctionBody.SetReturning toRecords = (context, arguments) -> {
-            List<@Nullable Object> records = new ArrayList<>();
-            if (!(getRoot(arguments[0]) instanceof List<?> elements)) {
-                throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "cannot call " + name + " on a non-array");
-            }
-            elements.forEach(element -> records.add(toRecord(element, shape, context)));
-            return records.iterator();
-        };
+        FunctionBody.Unary toRecord = (context, json) -> toRecord(getRoot(json), shape, null, context);
+        FunctionBody.SetReturning toRecords = (context, arguments) ->
+                toRecords(getRoot(arguments[0]), shape, null, context).iterator();
         FunctionBody body = switch (name) {
             case "json_to_record", "jsonb_to_record" -> toRecord;
             case "json_to_recordset", "jsonb_to_recordset" -> toRecords;
@@ -44,14 +64,33 @@ public final class JsonRecords {
         return (json instanceof Jsonb binary ? binary : Json.parse(String.valueOf(json))).root();
     }
 
-    private static List<@Nullable Object> toRecord(Object node, SqlType shape, FunctionContext context) {
+    private static List<@Nullable Object> toRecords(
+            Object node, SqlType shape, @Nullable Object base, FunctionContext context) {
+        if (!(node instanceof List<?> elements)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "cannot convert a JSON " + Json.getTypeName(node) + " to a set of records");
+        }
+        List<@Nullable Object> records = new ArrayList<>();
+        elements.forEach(element -> records.add(toRecord(element, shape, base, context)));
+        return records;
+    }
+
+    /** @param base the record that supplies the fields which node lacks, or null */
+    private static List<@Nullable Object> toRecord(
+            Object node, SqlType shape, @Nullable Object base, FunctionContext context) {
         if (!(node instanceof Map<?, ?> members)) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "cannot convert a JSON " + Json.getTypeName(node) + " to a record");
         }
         List<@Nullable Object> fields = new ArrayList<>();
-        shape.fields().forEach(field -> fields.add(toValue(members.get(field.name()), field.type(), context)));
+        for (SqlType.Field field : shape.fields()) {
+            fields.add(
+                    base == null || members.containsKey(field.name())
+                            ? toValue(members.get(field.name()), field.type(), context)
+                            : Values.asList(base).get(fields.size()));
+        }
         return fields;
     }
 
@@ -63,6 +102,9 @@ public final class JsonRecords {
             List<@Nullable Object> values = new ArrayList<>();
             elements.forEach(element -> values.add(toValue(element, type.elementType(), context)));
             return values;
+        }
+        if (!type.fields().isEmpty()) {
+            return toRecord(node, type, null, context);
         }
         boolean isJson = type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
         return TextFormat.parse(type, node instanceof String text && !isJson ? text : Json.format(node), context);

@@ -69,7 +69,7 @@ final class JsonbEditors {
                 .toList();
     }
 
-    private static Map<String, Object> copyObject(Object node) {
+    static Map<String, Object> copyObject(Object node) {
         Map<String, Object> copy = Json.createObject();
         copy.putAll(Json.asObject(node));
         return copy;

@@ -19,10 +19,14 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** {@code to_char} of numbers, for templates of digits, group separators, a decimal point, FM and a leading S. */
+/** {@code to_char} of numbers, for templates of digits, group separators, a decimal point, FM and a leading S, with text around them. */
 final class NumberTemplates {
-    private static final Pattern TEMPLATE =
-            Pattern.compile("(FM)?(S)?([09,G]{0,200})(?:[.D]([09]{0,200}))?(%?)", Pattern.CASE_INSENSITIVE);
+    private static final String LITERAL = "(?:\"[^\"\\\\]{0,200}\"|[%$#\\p{Sc} ]){0,20}";
+    private static final Pattern TEMPLATE = Pattern.compile(
+            "(?<prefix>" + LITERAL + ")(?:(?<fill>FM)(?<infix>" + LITERAL
+                    + "))?(?<sign>S)?(?<integer>[09,G]{0,200})(?:[.D](?<fraction>[09]{0,200}))?(?<suffix>" + LITERAL
+                    + ")",
+            Pattern.CASE_INSENSITIVE);
 
     private NumberTemplates() {}
 
@@ -42,12 +46,12 @@ final class NumberTemplates {
 
     private static String formatNumber(BigDecimal value, String templateText, RoundingMode roundingMode) {
         Matcher template = TEMPLATE.matcher(templateText);
-        if (!template.matches() || templateText.isEmpty()) {
+        if (!template.matches() || (template.group("integer").isEmpty() && template.group("fraction") == null)) {
             throw SqlException.unsupported("the number template \"" + templateText + "\"");
         }
-        boolean isFillMode = template.group(1) != null;
-        String integerTemplate = template.group(3).replace('G', ',').replace('g', ',');
-        String fractionTemplate = Objects.requireNonNullElse(template.group(4), "");
+        boolean isFillMode = template.group("fill") != null;
+        String integerTemplate = template.group("integer").replace('G', ',').replace('g', ',');
+        String fractionTemplate = Objects.requireNonNullElse(template.group("fraction"), "");
         BigDecimal rounded = value.setScale(fractionTemplate.length(), roundingMode);
         BigInteger integerPart = rounded.abs().toBigInteger();
         boolean hasFraction = !fractionTemplate.isEmpty();
@@ -69,10 +73,10 @@ final class NumberTemplates {
             out.append(integerTemplate.charAt(i) == ',' ? ',' : digits.charAt(--remainingCount));
         }
         int paddingLength = integerTemplate.length() - out.length();
-        out.append(rounded.signum() < 0 ? "-" : template.group(2) != null ? "+" : isFillMode ? "" : " ")
+        out.append(rounded.signum() < 0 ? "-" : template.group("sign") != null ? "+" : isFillMode ? "" : " ")
                 .append(" ".repeat(isFillMode ? 0 : paddingLength))
                 .reverse();
-        if (template.group(4) != null && (hasFraction || isFillMode)) {
+        if (template.group("fraction") != null && (hasFraction || isFillMode)) {
             String plain = rounded.toPlainString();
             out.append('.')
                     .append(
@@ -85,6 +89,10 @@ final class NumberTemplates {
                 out.setLength(out.length() - 1);
             }
         }
-        return out.append(template.group(5)).toString();
+        return (template.group("prefix")
+                        + Objects.requireNonNullElse(template.group("infix"), "")
+                        + out
+                        + template.group("suffix"))
+                .replace("\"", "");
     }
 }

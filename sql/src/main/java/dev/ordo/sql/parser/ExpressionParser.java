@@ -27,6 +27,7 @@ final class ExpressionParser {
     private static final int COLLATE = 12;
     private static final int SIGN = 13;
     private static final int CAST = 14;
+    private static final int OVERLAPS = 15;
 
     private static final int MAX_PARAMETER_NUMBER = 65_535;
     private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
@@ -81,7 +82,13 @@ final class ExpressionParser {
 
     /** Parses a function argument, which may be named. */
     Expression parseArgument() {
-        tokens.reject("variadic");
+        if (tokens.accept("variadic")) {
+            Expression array = parseExpression();
+            if (!tokens.isAt(")")) {
+                throw tokens.createSyntaxError();
+            }
+            return new Expression.VariadicArgument(array);
+        }
         if (tokens.peek().isLabel()
                 && (tokens.peek(1).is("=>") || tokens.peek(1).is(":="))) {
             String name = tokens.next().text();
@@ -157,7 +164,7 @@ final class ExpressionParser {
                     case "operator" -> tokens.peek(1).is("(") ? OTHER_OPERATOR : NOT_AN_OPERATOR;
                     case "at" -> tokens.peek(1).is("time") ? AT_TIME_ZONE : NOT_AN_OPERATOR;
                     case "collate" -> COLLATE;
-                    case "overlaps" -> throw tokens.createUnsupportedError("OVERLAPS");
+                    case "overlaps" -> OVERLAPS;
                     default -> isPatternKeyword(token) ? PATTERN : NOT_AN_OPERATOR;
                 };
             default -> NOT_AN_OPERATOR;
@@ -183,6 +190,7 @@ final class ExpressionParser {
                 skipCollation();
                 yield left;
             }
+            case OVERLAPS -> parseOverlaps(left, position);
             case CAST -> {
                 tokens.expect("::");
                 yield new Expression.Cast(left, parser.types.parseTypeName());
@@ -194,6 +202,18 @@ final class ExpressionParser {
                         : new Expression.Binary(operator, left, parseOperators(precedence + 1), position);
             }
         };
+    }
+
+    private Expression parseOverlaps(Expression left, SourcePosition position) {
+        tokens.expect("overlaps");
+        List<Expression> bounds = new ArrayList<>();
+        for (Expression period : List.of(left, parseOperand())) {
+            if (!(period instanceof Expression.Row(List<Expression> fields)) || fields.size() != 2) {
+                throw tokens.createSyntaxError("each side of OVERLAPS must be a row of two values");
+            }
+            bounds.addAll(fields);
+        }
+        return createCall("overlaps", position, List.copyOf(bounds));
     }
 
     private List<Expression> parseOperandChain(Expression first, String keyword, int operandPrecedence) {

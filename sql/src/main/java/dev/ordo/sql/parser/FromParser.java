@@ -92,7 +92,12 @@ final class FromParser {
             if (!(parser.expressions.parseOperand() instanceof Expression.FunctionCall call)) {
                 throw tokens.createSyntaxError();
             }
-            return new FromItem.Function(call, tokens.accept("with", "ordinality"), parseAlias());
+            boolean withOrdinality = tokens.accept("with", "ordinality");
+            boolean isUnnamed = tokens.isAt("as", "(") && tokens.accept("as");
+            return new FromItem.Function(
+                    call,
+                    withOrdinality,
+                    isUnnamed ? parseAliasColumns(call.name().name()) : parseAlias());
         }
         FromItem relation = new FromItem.Relation(parseTableName(tokens), parseAlias());
         tokens.reject("tablesample");
@@ -103,7 +108,10 @@ final class FromParser {
         if (!tokens.accept("as") && (!tokens.peek().isIdentifier() || tokens.isAt("loop"))) {
             return null;
         }
-        String name = tokens.expectIdentifier();
+        return parseAliasColumns(tokens.expectIdentifier());
+    }
+
+    private FromItem.Alias parseAliasColumns(String name) {
         if (!tokens.isAt("(")) {
             return new FromItem.Alias(name, List.of(), List.of());
         }

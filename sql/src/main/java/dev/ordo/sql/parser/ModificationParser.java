@@ -102,11 +102,19 @@ final class ModificationParser {
                 assignments.addAll(parseMultipleAssignment());
             } else {
                 String column = tokens.expectIdentifier();
-                if (tokens.isAt("[")) {
-                    throw tokens.createUnsupportedError("assignment to a subscripted column");
+                List<Expression> subscripts = new ArrayList<>();
+                while (tokens.accept("[")) {
+                    if (!tokens.isAt(":")) {
+                        subscripts.add(parser.expressions.parseExpression());
+                    }
+                    if (tokens.isAt(":")) {
+                        throw tokens.createUnsupportedError("assignment to an array slice");
+                    }
+                    tokens.expect("]");
                 }
                 tokens.expect("=");
-                assignments.add(new Assignment(List.of(column), parser.expressions.parseExpression()));
+                assignments.add(
+                        new Assignment(List.of(column), List.copyOf(subscripts), parser.expressions.parseExpression()));
             }
         } while (tokens.accept(","));
         return List.copyOf(assignments);

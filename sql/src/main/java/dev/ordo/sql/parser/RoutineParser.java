@@ -86,11 +86,13 @@ final class RoutineParser {
     private boolean isAtParameterName() {
         Token second = tokens.peek(1);
         boolean isMultiwordType = tokens.isAt("double", "precision") || second.is("varying") || second.is("without");
-        return !isMultiwordType && (second.isIdentifier() || second.is("in"));
+        return !isMultiwordType && (second.isIdentifier() || second.is("in") || second.is("variadic"));
     }
 
     private ParameterMode parseMode(ParameterMode defaultMode) {
-        tokens.reject("variadic");
+        if (tokens.accept("variadic")) {
+            return ParameterMode.VARIADIC;
+        }
         if (tokens.accept("inout") || tokens.accept("in", "out")) {
             return ParameterMode.INOUT;
         }
@@ -98,11 +100,17 @@ final class RoutineParser {
     }
 
     private TypeName parseType() {
-        TypeName type = parser.types.parseTypeName();
-        if (tokens.isAt("%")) {
-            throw tokens.createUnsupportedError("%TYPE in a function's signature");
+        boolean hasSchema = tokens.peek(1).is(".") && tokens.peek(3).is(".");
+        if (!tokens.peek(1).is(".") || !tokens.peek(hasSchema ? 5 : 3).is("%")) {
+            return parser.types.parseTypeName();
         }
-        return type;
+        String schemaName = hasSchema ? tokens.expectLabel() : null;
+        tokens.accept(".");
+        QualifiedName relationName = new QualifiedName(schemaName, tokens.expectLabel());
+        tokens.expect(".");
+        String columnName = tokens.expectLabel();
+        tokens.expect("%", "type");
+        return new TypeName(relationName, List.of(), false, columnName);
     }
 
     private void parseOption() {

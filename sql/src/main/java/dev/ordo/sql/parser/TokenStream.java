@@ -284,7 +284,7 @@ public final class TokenStream {
     }
 
     /** Throws 0A000 if one of {@code words} is next; the message names it, after {@code prefix}. */
-    void rejectAny(String prefix, String... words) {
+    public void rejectAny(String prefix, String... words) {
         if (isAtAny(words)) {
             throw createUnsupportedError(prefix + peek().text().toUpperCase(Locale.ROOT));
         }

@@ -78,6 +78,27 @@ final class Coercions {
         return evaluateOnce(Construct.createCast(value, target, cast));
     }
 
+    /** Casts value to rowType, the row type of a relation, or raises 42846. */
+    Scalar coerceRow(Scalar value, SqlType rowType, CastContext context) {
+        if (value instanceof Scalar.Constant constant
+                && constant.getValue() == null
+                && (value.getType().isUnknown() || value.getType().equals(Types.RECORD))) {
+            return new Scalar.Constant(rowType, null);
+        }
+        SqlType source = value.getType();
+        if (source.kind() == TypeKind.RECORD
+                && source.fields().size() != rowType.fields().size()) {
+            throw Binder.createError(
+                    SqlState.CANNOT_COERCE,
+                    "cannot cast a record of %d known fields to a row of %d columns",
+                    source.fields().size(),
+                    rowType.fields().size());
+        }
+        return source.kind() == TypeKind.RECORD && !source.equals(rowType)
+                ? share(value, shared -> coerce(shared, rowType, context))
+                : coerce(value, rowType, context);
+    }
+
     private Scalar coerceFields(Scalar record, SqlType target, CastContext context) {
         List<Scalar> fields = new ArrayList<>();
         for (int i = 0; i < target.fields().size(); i++) {

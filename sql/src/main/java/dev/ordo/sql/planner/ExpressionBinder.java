@@ -4,14 +4,17 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SelectItem;
 import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.SourcePosition;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
@@ -152,6 +155,8 @@ final class ExpressionBinder {
             case Expression.FunctionCall call -> new FunctionBinder(this, call).bind();
             case Expression.Default _ ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+            case Expression.VariadicArgument _ ->
+                throw SqlException.unsupported("a VARIADIC argument of a built-in function");
             case Expression.NamedArgument _ ->
                 throw SqlException.unsupported("a named argument of a built-in function");
         };
@@ -256,6 +261,12 @@ final class ExpressionBinder {
         return createRow(fields);
     }
 
+    /** Returns whether expression stands for several values in a list: {@code name.*} or {@code (record).*}. */
+    static boolean isExpanded(Expression expression) {
+        return expression instanceof Expression.Star
+                || (expression instanceof Expression.FieldSelection selection && selection.field() == null);
+    }
+
     /** Binds a SELECT or RETURNING list. */
     List<NamedValue> bindItems(List<SelectItem> items) {
         List<NamedValue> columns = new ArrayList<>();
@@ -343,6 +354,13 @@ final class ExpressionBinder {
     }
 
     private Scalar bindCast(Expression.Cast cast) {
+        Relation relation = binder.catalog.findRowType(cast.type(), binder.searchPath);
+        if (relation != null) {
+            binder.addDependency(relation.oid(), 0);
+            relation.columns().forEach(column -> binder.addDependency(relation.oid(), column.id()));
+            binder.isImmutable = false;
+            return coercions.coerceRow(bind(cast.operand()), RoutineBody.getRowType(relation), CastContext.EXPLICIT);
+        }
         SqlType type = binder.resolveType(cast.type());
         if (cast.operand() instanceof Expression.ArrayConstructor array && type.isArray()) {
             return bindArray(array, type);
@@ -388,6 +406,22 @@ final class ExpressionBinder {
                     "#>", operand, coercions.createArray(Types.TEXT.arrayType(), List.of(step)));
         }
         return Construct.createSubscript(requireArray(operand), bindIndex(subscript.index(), 0));
+    }
+
+    /** Returns a copy of container, an array or a jsonb value, in which the member at subscripts is value. */
+    Scalar bindSubscriptAssignment(Scalar container, List<Expression> subscripts, Expression value) {
+        boolean isJsonb = container.getType().kind() == TypeKind.JSONB;
+        SqlType memberType =
+                isJsonb ? Types.JSONB : requireArray(container).getType().elementType();
+        List<Scalar> arguments = new ArrayList<>(
+                List.of(container, coercions.assign(bind(value), memberType, "the subscripted member")));
+        for (Expression subscript : subscripts) {
+            arguments.add(isJsonb ? bindTyped(subscript) : bindIndex(subscript, 0));
+        }
+        return new Call(
+                SubscriptAssignments.resolve(
+                        arguments.stream().map(Scalar::getType).toList()),
+                arguments);
     }
 
     private static Scalar requireArray(Scalar value) {

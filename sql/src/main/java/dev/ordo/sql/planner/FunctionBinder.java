@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Routine;
@@ -26,6 +27,7 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -212,6 +214,8 @@ final class FunctionBinder {
                 arguments.add(expressions.bind(named.value()));
             } else if (!argumentNames.isEmpty()) {
                 throw new SqlException(SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
+            } else if (argument instanceof Expression.VariadicArgument variadic && !routines.isEmpty()) {
+                arguments.add(expressions.bind(variadic.array()));
             } else {
                 arguments.add(expressions.bind(argument));
             }
@@ -294,16 +298,25 @@ final class FunctionBinder {
                 ? binder.catalog.getQualifiedName(routines.getFirst()).toString()
                 : name;
         List<FunctionDefinition> overloads = new ArrayList<>();
-        for (Routine routine : routines) {
-            List<Routine.Parameter> parameters = matchParameters(routine, arguments.size(), argumentNames);
-            if (parameters != null) {
+        // A routine with fixed parameters hides a variadic one that expands to the same types.
+        for (Routine routine : routines.stream()
+                .sorted(Comparator.comparing(each -> isExpanded(each, arguments.size(), argumentNames)))
+                .toList()) {
+            boolean isExpanded = isExpanded(routine, arguments.size(), argumentNames);
+            List<SqlType> types = isExpanded
+                    ? expandParameterTypes(routine, arguments.size())
+                    : matchParameterTypes(routine, arguments.size(), argumentNames);
+            if (types != null
+                    && !(isExpanded
+                            && overloads.stream()
+                                    .anyMatch(other -> other.parameterTypes().equals(types)))) {
                 SqlType resultType = RoutineBody.getResultType(binder.catalog, routine);
                 FunctionBody body = new RoutineBody(routine, resultType);
                 overloads.add(new FunctionDefinition(
                         lookupName,
-                        parameters.stream().map(Routine.Parameter::type).toList(),
+                        types,
                         resultType,
-                        parameters.size(),
+                        types.size(),
                         false,
                         routine.isStrict(),
                         Volatility.valueOf(routine.volatility().name()),
@@ -330,8 +343,26 @@ final class FunctionBinder {
         return routine.isProcedure() ? routine.parameters() : routine.getInputParameters();
     }
 
-    /** Returns the parameter of each argument, the last of which have argumentNames; null if routine does not fit. */
-    private static @Nullable List<Routine.Parameter> matchParameters(
+    /** Returns whether the call passes the elements of routine's VARIADIC parameter one by one. */
+    private boolean isExpanded(Routine routine, int argumentCount, List<String> argumentNames) {
+        List<Routine.Parameter> parameters = getCallParameters(routine);
+        return !parameters.isEmpty()
+                && parameters.getLast().mode() == ParameterMode.VARIADIC
+                && argumentCount >= parameters.size()
+                && argumentNames.isEmpty()
+                && !(call.arguments().getLast() instanceof Expression.VariadicArgument);
+    }
+
+    private static List<SqlType> expandParameterTypes(Routine routine, int argumentCount) {
+        List<SqlType> types = new ArrayList<>(
+                getCallParameters(routine).stream().map(Routine.Parameter::type).toList());
+        SqlType elementType = types.removeLast().elementType();
+        types.addAll(Collections.nCopies(argumentCount - types.size(), elementType));
+        return types;
+    }
+
+    /** Returns the parameter type of each argument, the last of which have argumentNames; null if routine does not fit. */
+    private static @Nullable List<SqlType> matchParameterTypes(
             Routine routine, int argumentCount, List<String> argumentNames) {
         List<Routine.Parameter> unmatched = new ArrayList<>(getCallParameters(routine));
         List<Routine.Parameter> matched = new ArrayList<>();
@@ -351,7 +382,9 @@ final class FunctionBinder {
             }
             matched.add(unmatched.remove(index));
         }
-        return unmatched.stream().allMatch(parameter -> parameter.defaultValue() != null) ? matched : null;
+        return unmatched.stream().allMatch(parameter -> parameter.defaultValue() != null)
+                ? matched.stream().map(Routine.Parameter::type).toList()
+                : null;
     }
 
     /** Returns the value of each input parameter of routine, in order. */
@@ -364,7 +397,9 @@ final class FunctionBinder {
             if (!parameter.mode().isInput()) {
                 continue;
             }
-            if (i < positionalCount || argumentNames.contains(parameter.name())) {
+            if (parameter.mode() == ParameterMode.VARIADIC && isExpanded(routine, arguments.size(), argumentNames)) {
+                values.add(coercions.createArray(parameter.type(), arguments.subList(i, arguments.size())));
+            } else if (i < positionalCount || argumentNames.contains(parameter.name())) {
                 values.add(arguments.get(
                         i < positionalCount ? i : positionalCount + argumentNames.indexOf(parameter.name())));
             } else {
@@ -375,6 +410,12 @@ final class FunctionBinder {
                         List.of(binder.catalog.getSchema(routine.schemaOid()).name(), "public"),
                         () -> new ExpressionBinder(binder, Scope.EMPTY, "DEFAULT").bind(defaultValue));
                 values.add(coercions.toArgument(value, parameter.type(), "DEFAULT"));
+            }
+            if (parameter.relationOid() != 0) {
+                values.add(coercions.coerceRow(
+                        values.removeLast(),
+                        RoutineBody.getParameterType(binder.catalog, parameter),
+                        CastContext.ASSIGNMENT));
             }
         }
         return values;

@@ -134,6 +134,18 @@ final class ModificationBinder {
     /** Returns the rows to insert, cast to the types of the leading columns. */
     private BoundQuery bindInsertSource(DmlStatement.Insert insert, Query source, List<Column> columns) {
         if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
+            if (values.rows().size() == 1 && values.rows().getFirst().stream().anyMatch(ExpressionBinder::isExpanded)) {
+                List<SelectItem> items = values.rows().getFirst().stream()
+                        .map(value -> new SelectItem(value, null))
+                        .toList();
+                return assignValues(
+                        insert,
+                        new BoundQuery(
+                                Source.Planned.SINGLE_ROW,
+                                new ExpressionBinder(binder, new Scope(outerScope, List.of(), List.of()), "VALUES")
+                                        .bindItems(items)),
+                        columns);
+            }
             QueryBinder.checkRowLengths(values);
             checkValueCount(insert, values.rows().getFirst().size(), columns);
             ExpressionBinder expressions =
@@ -152,7 +164,10 @@ final class ModificationBinder {
                                     .map(value -> new NamedValue("value", value))
                                     .toList());
         }
-        BoundQuery query = binder.queries.bindQuery(source, outerScope);
+        return assignValues(insert, binder.queries.bindQuery(source, outerScope), columns);
+    }
+
+    private BoundQuery assignValues(DmlStatement.Insert insert, BoundQuery query, List<Column> columns) {
         checkValueCount(insert, query.columns().size(), columns);
         return query.withValues(IntStream.range(0, query.columns().size())
                 .mapToObj(i -> assignValue(query.columns().get(i).value(), columns.get(i), insert.overriding()))
@@ -314,7 +329,25 @@ final class ModificationBinder {
     private Map<Integer, Scalar> bindAssignments(List<DmlStatement.Assignment> assignments, Scope scope) {
         ExpressionBinder expressions = new ExpressionBinder(binder, scope, "UPDATE");
         Map<Integer, Scalar> values = new TreeMap<>();
+        Set<Integer> partlyAssigned = new HashSet<>();
         for (DmlStatement.Assignment assignment : assignments) {
+            if (!assignment.subscripts().isEmpty()) {
+                Column column = getColumn(table, assignment.columns().getFirst());
+                int index = table.getColumnIndex(column.id());
+                if (partlyAssigned.add(index) && values.containsKey(index)) {
+                    throw createRepeatedAssignment(column);
+                }
+                Scalar container =
+                        values.containsKey(index) ? values.get(index) : binder.readColumn(rows.columns.get(index));
+                values.put(
+                        index,
+                        assignValue(
+                                expressions.bindSubscriptAssignment(
+                                        container, assignment.subscripts(), assignment.value()),
+                                column,
+                                DmlStatement.Overriding.NONE));
+                continue;
+            }
             List<NamedValue> fields = assignment.columns().size() > 1
                             && assignment.value() instanceof Expression.ScalarSubquery subquery
                     ? ExpressionBinder.expandRecord(new SubqueryBinder(expressions, subquery.query()).createRow())
@@ -328,12 +361,15 @@ final class ModificationBinder {
                         ? assignValue(fields.get(i).value(), column, DmlStatement.Overriding.NONE)
                         : bindValue(expressions, assignment.value(), column, DmlStatement.Overriding.NONE);
                 if (values.put(table.getColumnIndex(column.id()), value) != null) {
-                    throw Binder.createError(
-                            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", column.name());
+                    throw createRepeatedAssignment(column);
                 }
             }
         }
         return values;
+    }
+
+    private static SqlException createRepeatedAssignment(Column column) {
+        return Binder.createError(SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", column.name());
     }
 
     private static Modifications.Assignments createAssignments(Map<Integer, Scalar> assignments, List<Scalar> values) {

@@ -11,10 +11,26 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one call of a routine. */
 final class Activation {
+    /** The rows of a cursor, which OPEN has read. */
+    static final class OpenCursor {
+        final QueryRows rows;
+        int nextIndex;
+        private final Variable variable;
+        private final MemoryAccount memory;
+
+        private OpenCursor(Variable variable, QueryRows rows, MemoryAccount memory) {
+            this.variable = variable;
+            this.rows = rows;
+            this.memory = memory;
+        }
+    }
+
     final Execution execution;
     final SqlType resultType;
 
@@ -36,6 +52,9 @@ final class Activation {
     private final Compilation compilation;
     private final List<Variable> outputs;
     private final Deque<MemoryAccount> heldRows = new ArrayDeque<>(0);
+
+    /** Replaced, not modified, so that an exception block can keep the list with which it started. */
+    private List<OpenCursor> cursors = List.of();
 
     Activation(Compilation compilation, List<Variable> outputs, SqlType resultType, Execution execution) {
         this.compilation = compilation;
@@ -107,5 +126,37 @@ final class Activation {
     void addResult(@Nullable Object value) {
         execution.chargeMemory(Values.estimateSize(value));
         results.add(value);
+    }
+
+    void openCursor(Variable variable, QueryRows rows) {
+        OpenCursor cursor = new OpenCursor(variable, rows, new MemoryAccount(execution));
+        rows.rows().forEach(cursor.memory::addRow);
+        cursors = Stream.concat(cursors.stream(), Stream.of(cursor)).toList();
+        setValue(variable, variable.name());
+    }
+
+    @Nullable
+    OpenCursor findCursor(Variable variable) {
+        for (OpenCursor cursor : cursors) {
+            if (cursor.variable.index() == variable.index()) {
+                return cursor;
+            }
+        }
+        return null;
+    }
+
+    List<OpenCursor> getCursors() {
+        return cursors;
+    }
+
+    /** Closes the cursor of variable if it is open. */
+    void discardCursor(Variable variable) {
+        retainCursors(cursor -> cursor.variable.index() != variable.index());
+    }
+
+    /** Closes the cursors that are not isRetained. */
+    void retainCursors(Predicate<OpenCursor> isRetained) {
+        cursors.stream().filter(isRetained.negate()).forEach(cursor -> cursor.memory.release());
+        cursors = cursors.stream().filter(isRetained).toList();
     }
 }

@@ -34,6 +34,7 @@ final class BlockParser {
     private final FragmentParser fragments;
     private final TokenStream tokens;
     private final CommandParser commands;
+    private final CursorStatements cursors;
     private final Deque<Label> labels = new ArrayDeque<>();
     private int depth;
 
@@ -42,6 +43,7 @@ final class BlockParser {
         this.fragments = new FragmentParser(compilation, text);
         this.tokens = fragments.tokens;
         this.commands = new CommandParser(fragments);
+        this.cursors = new CursorStatements(fragments, commands);
     }
 
     Step parseBody() {
@@ -117,8 +119,9 @@ final class BlockParser {
             tokens.expect(";");
             return _ -> null;
         }
-        if (tokens.isAtAny("cursor", "scroll") || tokens.isAt("no", "scroll")) {
-            throw tokens.createUnsupportedError("a cursor in PL/pgSQL");
+        Step cursorDeclaration = cursors.parseDeclaration(name, label);
+        if (cursorDeclaration != null) {
+            return cursorDeclaration;
         }
         boolean isConstant = tokens.accept("constant");
         SqlType type = fragments.parseType();
@@ -156,6 +159,10 @@ final class BlockParser {
         }
         if (tokens.accept("case")) {
             return parseCase();
+        }
+        Step cursorStatement = cursors.parseStatement();
+        if (cursorStatement != null) {
+            return cursorStatement;
         }
         return tokens.isAtAny("exit", "continue") ? parseJump() : commands.parseCommand();
     }
@@ -281,7 +288,17 @@ final class BlockParser {
         fragments.readText("..", "loop");
         boolean isRange = tokens.isAt("..");
         tokens.rewind(mark);
-        return isRange ? parseRangeLoop(label) : parseQueryLoop();
+        if (isRange) {
+            return parseRangeLoop(label);
+        }
+        String name = tokens.next().text();
+        if (tokens.accept("in") && cursors.isAtCursor()) {
+            CommandParser.RowSource query = cursors.parseQuery(cursors.parseCursor());
+            return createQueryLoop(
+                    List.of(new Target(compilation.declare(name, label, Types.RECORD), null, List.of())), query);
+        }
+        tokens.rewind(mark);
+        return parseQueryLoop();
     }
 
     private LoopHeader parseRangeLoop(@Nullable String label) {
@@ -317,7 +334,10 @@ final class BlockParser {
     private LoopHeader parseQueryLoop() {
         List<Target> targets = tokens.parseList(fragments::parseTarget);
         tokens.expect("in");
-        CommandParser.RowSource query = commands.parseRowSource("loop");
+        return createQueryLoop(targets, commands.parseRowSource("loop"));
+    }
+
+    private static LoopHeader createQueryLoop(List<Target> targets, CommandParser.RowSource query) {
         return activation -> {
             QueryRows result = query.run(activation, Long.MAX_VALUE);
             activation.holdRows(result);

@@ -47,8 +47,13 @@ final class CommandParser {
             EmbeddedSql value = fragments.parseExpression();
             return Step.of(activation -> target.assign(value.evaluate(activation), activation));
         }
-        if (tokens.isAtAny("open", "fetch", "move", "close", "commit", "rollback")) {
-            throw tokens.createUnsupportedError(tokens.peek().text().toUpperCase(Locale.ROOT) + " in PL/pgSQL");
+        if (tokens.isAtAny("commit", "rollback")) {
+            // Refused only when it runs: procedures have ROLLBACK in handlers of errors that Ordo does not let them
+            // catch.
+            String command = fragments.readText().toUpperCase(Locale.ROOT);
+            return _ -> {
+                throw SqlException.unsupported(command + " in PL/pgSQL");
+            };
         }
         if (tokens.accept("null")) {
             return _ -> null;

@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
@@ -36,7 +37,9 @@ public final class CompiledRoutine {
         for (Routine.Parameter parameter : routine.parameters()) {
             if (parameter.mode().isInput() || !isSql) {
                 Variable variable = compilation.declare(
-                        Objects.requireNonNullElse(parameter.name(), ""), routine.name(), parameter.type());
+                        Objects.requireNonNullElse(parameter.name(), ""),
+                        routine.name(),
+                        RoutineBody.getParameterType(catalog, parameter));
                 if (parameter.mode().isInput()) {
                     inputs.add(variable);
                 }

@@ -63,6 +63,7 @@ final class ErrorStatements {
             Execution execution = activation.execution;
             int savepoint = execution.getTransaction().createSavepoint();
             int heldCount = activation.getHeldCount();
+            List<Activation.OpenCursor> outerCursors = activation.getCursors();
             SqlException outerError = activation.caughtError;
             try {
                 return body.run(activation);
@@ -76,6 +77,7 @@ final class ErrorStatements {
                 execution.getTransaction().rollbackToSavepoint(savepoint);
                 execution.reloadCatalog();
                 activation.releaseRows(heldCount);
+                activation.retainCursors(outerCursors::contains);
                 activation.values[state.index()] = e.code();
                 activation.values[message.index()] = e.getMessage();
                 activation.caughtError = e;

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
@@ -103,18 +104,19 @@ final class FragmentParser {
             throw new SqlException(
                     SqlState.ERROR_IN_ASSIGNMENT, "variable \"" + variable.name() + "\" is declared CONSTANT");
         }
-        if (tokens.isAt("[") && !variable.type().isArray()) {
+        if (tokens.isAt("[") && !variable.type().isArray() && variable.type().kind() != TypeKind.JSONB) {
             throw tokens.createUnsupportedError("assigning to a subscript of type " + variable.type());
         }
-        if (tokens.accept("[")) {
-            EmbeddedSql subscript = parseExpression("]");
+        List<EmbeddedSql> subscripts = new ArrayList<>();
+        while (tokens.accept("[")) {
+            subscripts.add(parseExpression("]"));
             tokens.expect("]");
-            return new Target(variable, null, subscript);
         }
+        SubscriptAssignments.checkSubscriptCount(variable.type(), subscripts.size());
         return new Target(
                 variable,
                 variable.type().kind() == TypeKind.RECORD && tokens.accept(".") ? tokens.expectLabel() : null,
-                null);
+                subscripts);
     }
 
     /** Parses a type name, {@code name%TYPE} or {@code relation%ROWTYPE}. */
@@ -139,10 +141,7 @@ final class FragmentParser {
         }
         tokens.rewind(mark);
         TypeName typeName = new Parser(tokens).parseTypeName();
-        Relation relation =
-                compilation.catalog.findType(typeName, compilation.searchPath) == null && !typeName.isArray()
-                        ? compilation.catalog.findRelation(typeName.name(), compilation.searchPath)
-                        : null;
+        Relation relation = compilation.catalog.findRowType(typeName, compilation.searchPath);
         return relation != null
                 ? RoutineBody.getRowType(relation)
                 : compilation.catalog.getType(typeName, compilation.searchPath);

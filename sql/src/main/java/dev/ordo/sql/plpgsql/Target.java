@@ -5,20 +5,19 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.type.GrowingArray;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The destination of an assignment: a variable, or one field or element of it. */
-record Target(
-        Variable variable,
-        @Nullable String fieldName,
-        @Nullable EmbeddedSql subscript) {
+record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> subscripts) {
     /** Returns the index of the field of recordType called name, or -1. */
     static int findField(SqlType recordType, String name) {
         return recordType.fields().stream().map(SqlType.Field::name).toList().indexOf(name);
@@ -39,16 +38,30 @@ record Target(
     }
 
     void assign(TypedValue source, Activation activation) {
-        if (fieldName == null && subscript == null) {
+        if (fieldName == null && subscripts.isEmpty()) {
             activation.assign(variable, source);
+            return;
+        }
+        if (variable.type().kind() == TypeKind.JSONB) {
+            List<@Nullable Object> path = new ArrayList<>();
+            subscripts.forEach(
+                    subscript -> path.add(subscript.evaluate(activation).value()));
+            activation.setValue(
+                    variable,
+                    SubscriptAssignments.assignMember(
+                            activation.values[variable.index()],
+                            path,
+                            source.convert(Types.JSONB, activation.execution),
+                            activation.execution));
             return;
         }
         SqlType type = activation.types.get(variable.index());
         Object current = activation.values[variable.index()];
         List<@Nullable Object> members =
                 current == null ? Arrays.asList(new Object[type.fields().size()]) : Values.asList(current);
-        int index = subscript != null
-                ? findElement(subscript, members, activation)
+        int index = !subscripts.isEmpty()
+                ? SubscriptAssignments.getElementIndex(
+                        subscripts.getFirst().evaluateAs(Types.INT4, activation), members)
                 : findField(type, requireNonNull(fieldName));
         if (index < 0) {
             throw new SqlException(
@@ -63,17 +76,5 @@ record Target(
                         index,
                         source.convert(Values.getMemberType(type, index), execution),
                         execution.getStatementToken()));
-    }
-
-    /** Returns the index that subscript selects. */
-    private static int findElement(EmbeddedSql subscript, List<@Nullable Object> elements, Activation activation) {
-        if (!(subscript.evaluateAs(Types.INT4, activation) instanceof Long position)) {
-            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
-        }
-        if (position < 1 || (elements.isEmpty() && position > 1)) {
-            throw SqlException.unsupported("an array whose lower bound is not 1");
-        }
-
-        return position.intValue() - 1;
     }
 }

@@ -20,6 +20,7 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -203,7 +204,11 @@ final class DefinitionFormatter {
 
     private String formatParameter(Routine.Parameter parameter) {
         return (parameter.name() == null ? "" : Identifiers.quote(parameter.name()) + " ")
-                + names.formatType(parameter.type());
+                + formatType(parameter.type(), parameter.relationOid());
+    }
+
+    private String formatType(SqlType type, int relationOid) {
+        return relationOid != 0 ? names.format(catalog.getObject(relationOid, Relation.class)) : names.formatType(type);
     }
 
     @Nullable
@@ -219,9 +224,11 @@ final class DefinitionFormatter {
             return "TABLE(" + columns + ")";
         }
         return (routine.returnsSet() ? "SETOF " : "")
-                + (routine.returnRelationOid() != 0
-                        ? names.format(catalog.getObject(routine.returnRelationOid(), Relation.class))
-                        : names.formatType(routine.returnType()));
+                + formatType(
+                        routine.returnType(),
+                        routine.getOutputParameters().size() == 1
+                                ? routine.getOutputParameters().getFirst().relationOid()
+                                : routine.returnRelationOid());
     }
 
     String formatRoutine(Routine routine) {

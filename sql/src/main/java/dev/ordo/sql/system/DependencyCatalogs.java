@@ -14,6 +14,7 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** pg_attrdef, and the part of pg_depend by which clients find serial columns and pg_dump orders a dump. */
 final class DependencyCatalogs {
@@ -60,8 +61,14 @@ final class DependencyCatalogs {
                 char kind = catalog.isIdentitySequence(sequence) ? 'i' : 'a';
                 dependencies.add(new Dependency(
                         SystemOids.PG_CLASS, object.oid(), sequence.ownerTableOid(), sequence.ownerColumnId(), kind));
-            } else if (object instanceof Routine routine && routine.returnRelationOid() != 0) {
-                dependencies.add(new Dependency(SystemOids.PG_PROC, object.oid(), routine.returnRelationOid(), 0, 'n'));
+            } else if (object instanceof Routine routine) {
+                IntStream.concat(
+                                IntStream.of(routine.returnRelationOid()),
+                                routine.parameters().stream().mapToInt(Routine.Parameter::relationOid))
+                        .filter(oid -> oid != 0)
+                        .distinct()
+                        .forEach(
+                                oid -> dependencies.add(new Dependency(SystemOids.PG_PROC, object.oid(), oid, 0, 'n')));
             } else if (object instanceof View view) {
                 view.dependencies()
                         .forEach(read -> dependencies.add(

@@ -190,6 +190,7 @@ final class TypeCatalogs {
             case OUT -> 'o';
             case INOUT -> 'b';
             case TABLE -> 't';
+            case VARIADIC -> 'v';
         };
     }
 

@@ -68,7 +68,7 @@ public final class Casts {
         }
         boolean isParsed = from.category() == 'S' || from.isUnknown();
         return !(isParsed && (to.category() == 'D' || to.kind() == TypeKind.OBJECT_ID))
-                && !(from.kind() == TypeKind.OBJECT_ID && to.category() == 'S');
+                && !((from.kind() == TypeKind.OBJECT_ID || from.kind() == TypeKind.INTERVAL) && to.category() == 'S');
     }
 
     /** Returns the result type of a {@code construct} such as UNION, CASE or VALUES, or raises 42804. */

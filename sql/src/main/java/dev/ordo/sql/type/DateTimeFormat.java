@@ -2,10 +2,11 @@ package dev.ordo.sql.type;
 
 import static dev.ordo.sql.type.DateTimes.MICROS_PER_SECOND;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 
-/** The output of dates, times and intervals in {@code DateStyle = ISO} and {@code IntervalStyle = postgres}. */
+/** The output of dates, times and intervals in {@code DateStyle = ISO} and each {@link IntervalStyle}. */
 public final class DateTimeFormat {
     private DateTimeFormat() {}
 
@@ -58,6 +59,29 @@ public final class DateTimeFormat {
             appendTime(out, interval.micros());
         }
         return out.toString();
+    }
+
+    static String formatIsoInterval(Interval interval) {
+        StringBuilder out = new StringBuilder("P");
+        appendIsoField(out, interval.months() / 12, 'Y');
+        appendIsoField(out, interval.months() % 12, 'M');
+        appendIsoField(out, interval.days(), 'D');
+        if (interval.micros() != 0) {
+            long minutes = interval.micros() / (60 * MICROS_PER_SECOND);
+            appendIsoField(out.append('T'), minutes / 60, 'H');
+            appendIsoField(out, minutes % 60, 'M');
+            BigDecimal seconds = BigDecimal.valueOf(interval.micros() % (60 * MICROS_PER_SECOND), 6);
+            if (seconds.signum() != 0) {
+                out.append(seconds.stripTrailingZeros().toPlainString()).append('S');
+            }
+        }
+        return out.length() == 1 ? "PT0S" : out.toString();
+    }
+
+    private static void appendIsoField(StringBuilder out, long amount, char unit) {
+        if (amount != 0) {
+            out.append(amount).append(unit);
+        }
     }
 
     /** Appends a non-negative {@code value} with leading zeros up to {@code width}. */

@@ -72,7 +72,9 @@ public final class SqlTimeZone {
     /** Returns the zone that is always {@code offsetSeconds} east of UTC. */
     public static SqlTimeZone ofOffset(int offsetSeconds) {
         return new SqlTimeZone(
-                "<" + formatOffset(offsetSeconds) + ">" + formatOffset(-offsetSeconds), null, offsetSeconds);
+                "<" + formatOffset(offsetSeconds) + ">" + (offsetSeconds == 0 ? "-00" : formatOffset(-offsetSeconds)),
+                null,
+                offsetSeconds);
     }
 
     static @Nullable SqlTimeZone findAbbreviation(String name) {

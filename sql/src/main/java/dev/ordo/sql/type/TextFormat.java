@@ -33,7 +33,10 @@ public final class TextFormat {
             case TIME -> DateTimeFormat.formatTime((Long) value);
             case TIMESTAMP -> DateTimeFormat.formatTimestamp((Long) value, null, false);
             case TIMESTAMPTZ -> DateTimeFormat.formatTimestamp((Long) value, context.getTimeZone(), false);
-            case INTERVAL -> DateTimeFormat.formatInterval((Interval) value);
+            case INTERVAL ->
+                context.getIntervalStyle() == IntervalStyle.ISO_8601
+                        ? DateTimeFormat.formatIsoInterval((Interval) value)
+                        : DateTimeFormat.formatInterval((Interval) value);
             case ENUM -> formatEnum(type, (Long) value);
             case JSONB -> Json.format(((Jsonb) value).root());
             case ARRAY, RECORD -> ListFormat.format(type, Values.asList(value), context);

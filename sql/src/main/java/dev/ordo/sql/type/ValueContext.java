@@ -8,6 +8,11 @@ public interface ValueContext {
     /** Returns the session's {@code TimeZone} setting. */
     SqlTimeZone getTimeZone();
 
+    /** Returns the session's {@code IntervalStyle} setting. */
+    default IntervalStyle getIntervalStyle() {
+        return IntervalStyle.POSTGRES;
+    }
+
     /** Returns {@code now()} as a timestamptz value; see {@link DateTimes#fromInstant}. */
     long getTransactionTimestamp();
 

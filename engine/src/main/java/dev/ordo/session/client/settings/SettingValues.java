@@ -3,6 +3,7 @@ package dev.ordo.session.client.settings;
 import dev.ordo.session.ReadConsistency;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ public final class SettingValues {
     private final EnumMap<Setting, String> values;
     private final Map<String, String> customValues;
     private final SqlTimeZone timeZone;
+    private final IntervalStyle intervalStyle;
     private final List<String> searchPath;
     private final ReadConsistency readConsistency;
     private final long minSeqno;
@@ -37,6 +39,7 @@ public final class SettingValues {
         timeZone = derive(Setting.TIME_ZONE, SqlTimeZone::parse, base, SettingValues::getTimeZone);
         searchPath = derive(Setting.SEARCH_PATH, SettingParsers::splitSearchPath, base, SettingValues::getSearchPath);
         readConsistency = ReadConsistency.valueOf(get(Setting.READ_MODE).toUpperCase(Locale.ROOT));
+        intervalStyle = IntervalStyle.valueOf(get(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT));
         minSeqno = Long.parseLong(get(Setting.MIN_SEQNO));
         statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
@@ -96,6 +99,10 @@ public final class SettingValues {
         List<String> levels = SettingParsers.MESSAGE_LEVELS;
         int level = levels.indexOf(severity.toLowerCase(Locale.ROOT));
         return level < 0 || level >= levels.indexOf(get(Setting.CLIENT_MIN_MESSAGES));
+    }
+
+    public IntervalStyle getIntervalStyle() {
+        return intervalStyle;
     }
 
     public SqlTimeZone getTimeZone() {
