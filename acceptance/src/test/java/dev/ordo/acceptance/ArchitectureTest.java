@@ -27,6 +27,7 @@ class ArchitectureTest {
         "storage, ''",
         "sql, ''",
         "bench, ''",
+        "checker, bench",
         "log, ''",
         "transport, ''",
         "statemachine, sql storage broadcast",

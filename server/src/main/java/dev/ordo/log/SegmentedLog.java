@@ -61,7 +61,7 @@ public final class SegmentedLog implements Closeable {
         try {
             StateFile.Content content = StateFile.read(directory.resolve(Manifest.FILE_NAME));
             // A process that crashed while it replaced the manifest may have left the replacement unsynced.
-            StateFile.syncDirectory(directory);
+            StateFile.syncPath(directory);
             String damage = content.isCopy() ? "the log in %s is a restored copy".formatted(directory) : null;
             return new SegmentedLog(directory, segmentBytes, Manifest.decode(directory, content.bytes()), damage);
         } catch (CorruptionException exception) {

@@ -73,9 +73,9 @@ public final class StateFile {
         replaceFile(file, content, false);
     }
 
-    /** Makes the creation, renaming and deletion of files in {@code directory} durable. */
-    public static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+    /** Makes a file's content durable, or the creation, renaming and deletion of a directory's files. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
@@ -97,7 +97,7 @@ public final class StateFile {
             channel.force(true);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(file.resolveSibling("."));
+        syncPath(file.resolveSibling("."));
     }
 
     static void writeFully(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {

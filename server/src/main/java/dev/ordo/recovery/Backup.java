@@ -10,11 +10,9 @@ import dev.ordo.session.Engine;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -79,9 +77,9 @@ public final class Backup {
             backup.verifyFiles(threadCount);
             Path manifestFile = directory.resolve(MANIFEST_FILE);
             Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(backup.manifest));
-            syncFile(manifestFile);
-            StateFile.syncDirectory(directory);
-            StateFile.syncDirectory(directory.toAbsolutePath().resolveSibling("."));
+            StateFile.syncPath(manifestFile);
+            StateFile.syncPath(directory);
+            StateFile.syncPath(directory.toAbsolutePath().resolveSibling("."));
             return backup;
         } catch (IOException | RuntimeException e) {
             StoreDirectories.deleteRecursively(directory);
@@ -139,10 +137,10 @@ public final class Backup {
             if (useHardLinks && StoreFiles.isTableFile(file.name())) {
                 Files.createLink(target, getPath(file));
             } else {
-                syncFile(Files.copy(getPath(file), target));
+                StateFile.syncPath(Files.copy(getPath(file), target));
             }
         }
-        StateFile.syncDirectory(storeDirectory);
+        StateFile.syncPath(storeDirectory);
     }
 
     private void verifyFiles(int threadCount) throws IOException {
@@ -168,11 +166,5 @@ public final class Backup {
 
     private Path getPath(CheckpointFile file) {
         return directory.resolve(STORE_DIRECTORY).resolve(file.name());
-    }
-
-    private static void syncFile(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

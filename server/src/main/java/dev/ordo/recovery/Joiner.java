@@ -150,7 +150,7 @@ final class Joiner implements AutoCloseable {
             throw new IOException(
                     "the copy has seqno=%d, but the manifest has seqno=%d".formatted(copiedSeqno, state.getSeqno()));
         }
-        StateFile.syncDirectory(incoming);
+        StateFile.syncPath(incoming);
         StoreDirectories.moveDurably(incoming, directories.getReceived());
     }
 

@@ -54,9 +54,9 @@ public record StoreDirectories(Path dataDirectory) {
                 Files.move(getStore(), getDiscarded());
             }
             deleteRecursively(getStore());
-            StateFile.syncDirectory(dataDirectory);
+            StateFile.syncPath(dataDirectory);
             Files.delete(getDiscardMarker());
-            StateFile.syncDirectory(dataDirectory);
+            StateFile.syncPath(dataDirectory);
         }
         if (Files.exists(getReceived())) {
             deleteRecursively(getDiscarded());
@@ -69,12 +69,12 @@ public record StoreDirectories(Path dataDirectory) {
     /** Makes the next start set the store aside, so that the site copies a checkpoint. */
     public void markStoreForDiscard() throws IOException {
         Files.write(getDiscardMarker(), new byte[0]);
-        StateFile.syncDirectory(dataDirectory);
+        StateFile.syncPath(dataDirectory);
     }
 
     static void moveDurably(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        StateFile.syncDirectory(target.toAbsolutePath().resolveSibling("."));
+        StateFile.syncPath(target.toAbsolutePath().resolveSibling("."));
     }
 
     static void deleteRecursively(Path path) throws IOException {

@@ -124,11 +124,10 @@ public final class RocksStore implements Store {
     }
 
     public StoreStatistics getStatistics() {
-        try (Snapshot snapshot = acquireSnapshot()) {
+        // The snapshot keeps RocksDB open while its properties are read.
+        try (Snapshot _ = acquireSnapshot()) {
             RocksDatabase database = context.database();
             return new StoreStatistics(
-                    snapshot.getSeqno(),
-                    getFlushedSeqno(),
                     writeBehind.getSealedBytes(),
                     context.rowCache().getSizeBytes(),
                     database.readProperty("rocksdb.live-sst-files-size"),

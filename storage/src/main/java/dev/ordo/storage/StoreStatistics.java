@@ -10,8 +10,6 @@ package dev.ordo.storage;
  * @param wouldBlockCount non-blocking reads that were refused
  */
 public record StoreStatistics(
-        long publishedSeqno,
-        long flushedSeqno,
         long overlayBytes,
         long rowCacheBytes,
         long diskBytes,

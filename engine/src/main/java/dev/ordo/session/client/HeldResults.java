@@ -34,7 +34,7 @@ final class HeldResults {
         lastResponseEnd = -1;
     }
 
-    /** Removes the last statement's response if nothing follows it, so that an error can take its place. */
+    /** Removes the last statement's response if nothing follows it, so that an error can replace it. */
     void retractLastResponse() {
         if (lastResponseEnd == writer.getPosition()) {
             writer.truncate(lastResponseStart);

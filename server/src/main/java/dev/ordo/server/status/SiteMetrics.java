@@ -111,6 +111,14 @@ public final class SiteMetrics {
                 "ordo_requested_payloads",
                 "Payloads requested because their seqno arrived first",
                 site -> site.broadcast().counters().requestedPayloadCount());
+        addCounter(
+                "ordo_resubmitted_payloads",
+                "Payloads that this site submitted again, after a view change or a timeout",
+                site -> site.broadcast().counters().resubmittedPayloadCount());
+        addCounter(
+                "ordo_forwarded_frames",
+                "Frames that this site relayed between two sites without a working link",
+                site -> site.broadcast().counters().forwardedFrameCount());
     }
 
     private void registerTransactionMetrics() {
@@ -198,6 +206,14 @@ public final class SiteMetrics {
                 "ordo_store_write_pressure",
                 "Updates are refused at 1",
                 site -> site.store().writePressure());
+        addCounter(
+                "ordo_store_point_reads",
+                "Point reads that neither the overlay nor the row cache answered",
+                site -> site.store().rocksGetCount());
+        addCounter(
+                "ordo_store_would_block_reads",
+                "Non-blocking reads that missed the block cache",
+                site -> site.store().wouldBlockCount());
         addCounter(
                 "ordo_peer_sent_bytes",
                 "Protocol messages, before TLS",
