@@ -66,6 +66,8 @@ No run showed a safety violation. These were the liveness and latency bugs.
 | 3 of 2,000 database seeds | Caused by the fix for repair in rounds: any response counted as progress, so one lost response stalled a site for seconds. 200,000 seeds of the broadcast alone missed it, since their last phase has almost no traffic | Only appended entries count, and overtaken requests are repeated |
 | 1 of 8,000 database seeds | Delivery from disk read too little at a time to catch up | It reads what the apply stage has room for |
 | 1 of 40,000 database seeds | Three elections in a row, each waiting for its timeout | A candidate gives up as soon as it cannot win |
+| 1 of 200,000 | With tiny buffers, repair was no faster than one origin's stream | Larger ranges |
+| 2 of 200,000 database seeds | A statement waited more than 3 s, because lease renewals that arrived expired kept moving the end of the grace period | Fixed in the engine |
 | Scenario | A sequencer with a stalled disk counted its own acks when it chose a successor, so the role moved twice | It leaves itself out |
 | Scenario | A payload request ended at a peer without the payload: 244 ms | The peer passes it to the sequencer |
 | Reading the code | Voters waited for ever for a candidate whose disk had just stalled. The random faults all ended, so no seed could show it | A bounded wait. The last phase of each seed now has faults that never end |
@@ -73,3 +75,11 @@ No run showed a safety violation. These were the liveness and latency bugs.
 
 One failure was the test's: a pending removal took effect while the last phase stopped sites, which left no majority.
 Pending proposals are now withdrawn when the faults end.
+
+Any change of the code changes a seed's trace, so a failing seed that passes afterwards is weak evidence. The evidence is
+the next long run. The last ones, seeds 1 to 200,000 on 8 threads:
+
+| simulation | code | time | failures |
+| --- | --- | --- | --- |
+| Broadcast | With all the fixes above | 3 min | None |
+| Database | Commit 45a4040, before the fixes for the range size and the grace period | 16 min | The two waits above. Both seeds pass with that fix alone |

@@ -244,9 +244,9 @@ final class LogRepair {
         return isTailUnmatched ? log.getStableSeqno() + 1 : hopefulSeqno;
     }
 
-    /** Returns how many entries should fill half a response. */
+    /** Returns how many entries should fill three quarters of a response, so that the pending ranges exceed an origin's window. */
     private long getRangeLength() {
-        return Math.max(1, site.settings.getMaxBatchBytes() / 2 / meanEntryBytes);
+        return Math.ceilDiv(3L * site.settings.getMaxBatchBytes(), 4 * meanEntryBytes);
     }
 
     /** Requests an inclusive range, which may be empty, in at most {@code partCount} parts. */
