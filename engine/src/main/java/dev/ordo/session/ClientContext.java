@@ -41,6 +41,11 @@ public interface ClientContext {
     /** Implements {@code set_config}, and returns the new value. */
     String changeSetting(String name, String value, boolean isLocal);
 
+    /** Returns the action that restores the settings to their present values. */
+    default Runnable saveSettings() {
+        return () -> {};
+    }
+
     /** Sends a notice. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
     void sendNotice(String severity, SqlException notice);
 

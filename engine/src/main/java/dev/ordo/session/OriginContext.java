@@ -358,6 +358,11 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public Runnable saveSettings() {
+        return client.saveSettings();
+    }
+
+    @Override
     public DeferredConstraints getDeferredConstraints() {
         if (deferredConstraints == null) {
             deferredConstraints = new DeferredConstraints();

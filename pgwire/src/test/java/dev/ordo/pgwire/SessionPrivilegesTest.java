@@ -39,6 +39,17 @@ class SessionPrivilegesTest extends ServerFixture {
     }
 
     @Test
+    void roleChangedInARoutineAppliesAtOnce() throws IOException {
+        client.queryRows(
+                "CREATE ROLE visitor; CREATE FUNCTION switch_role() RETURNS text SECURITY DEFINER LANGUAGE sql AS $$ SELECT set_config('role', 'visitor', false) $$");
+
+        assertThat(client.query("DO $$ BEGIN PERFORM set_config('role', 'visitor', true); DELETE FROM seats; END $$"))
+                .contains("E:42501");
+        assertThat(client.query("SELECT switch_role()")).contains("E:42501");
+        assertThat(client.queryRows("SELECT current_user")).containsExactly("ordo");
+    }
+
+    @Test
     void refusesCurrentRoleWhoseNameWasReused() throws IOException {
         client.queryRows("CREATE ROLE staff; GRANT staff TO clerk");
         try (WireClient clerk = connectClerk()) {

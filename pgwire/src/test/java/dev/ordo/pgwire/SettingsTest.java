@@ -52,6 +52,32 @@ class SettingsTest extends ServerFixture {
     }
 
     @Test
+    void formatsIntervalsInIso8601() throws IOException {
+        String query = "SELECT interval '1 year 2 mon -3 days 04:05:06.7', interval '-0.5 s'::text, interval '0'";
+        assertThat(client.queryRows(query)).containsExactly("1 year 2 mons -3 days +04:05:06.7|-00:00:00.5|00:00:00");
+        assertThat(client.queryRows("SET intervalstyle = iso_8601; " + query))
+                .containsExactly("P1Y2M-3DT4H5M6.7S|PT-0.5S|PT0S");
+    }
+
+    @Test
+    void searchPathChangedInARoutineAppliesAtOnceAndFollowsItsBlock() throws IOException {
+        client.queryRows("""
+                CREATE SCHEMA tenant; CREATE TABLE tenant.t (id int); CREATE TABLE t (id int);
+                CREATE FUNCTION enter_tenant() RETURNS text LANGUAGE sql AS $$ SELECT set_config('search_path', 'tenant', true) $$""");
+        client.queryRows("""
+                DO $$ BEGIN
+                  BEGIN PERFORM enter_tenant(); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN INSERT INTO t VALUES (1); END;
+                  PERFORM enter_tenant();
+                  INSERT INTO t VALUES (2);
+                  SET LOCAL search_path = public;
+                  INSERT INTO t VALUES (3);
+                END $$""");
+
+        assertThat(client.queryRows("SELECT id FROM t ORDER BY id")).containsExactly("1", "3");
+        assertThat(client.queryRows("TABLE tenant.t")).containsExactly("2");
+    }
+
+    @Test
     void searchPathKeepsQuotedNames() throws IOException {
         client.queryRows(
                 "CREATE SCHEMA \"A, b\"; CREATE TABLE \"A, b\".seats (other int); SET search_path = 'A, b', public");

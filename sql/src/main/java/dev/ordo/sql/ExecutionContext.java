@@ -51,6 +51,11 @@ public interface ExecutionContext extends FunctionContext {
     /** Returns the transaction's deferred constraint checks: the same object for all of its statements. */
     DeferredConstraints getDeferredConstraints();
 
+    /** Returns the action that restores the session's settings to their present values. */
+    default Runnable saveSettings() {
+        return () -> {};
+    }
+
     /** Returns the rows of the {@link SiteObjects.Relation} called name. */
     List<@Nullable Object[]> readSiteRelation(String name);
 

@@ -243,6 +243,8 @@ final class PlanCache implements StatementRunner {
                 new UtilityPlans.Explain(planner.planDml(explain.statement()), explain.analyze());
             case Statement.Do block -> new UtilityPlans.Do(block.body(), this);
             case DdlStatement ddl -> new UtilityPlans.Ddl(ddl, engine);
+            case SessionStatement.SetVariable set when !set.values().isEmpty() -> new UtilityPlans.SetVariable(set);
+            case SessionStatement.SetConstraints set -> new UtilityPlans.SetConstraints(set, engine);
             case SessionStatement _ ->
                 throw SqlException.unsupported("a transaction or session command in this context");
         };

@@ -1,6 +1,7 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Execution;
@@ -70,6 +71,14 @@ public final class SqlEngine {
                 link.checkDeferred(check.values(), isCommit, execution);
             }
         }
+    }
+
+    /** Implements SET CONSTRAINTS, and runs the pending checks that it makes immediate. */
+    public void setConstraintMode(
+            SessionStatement.SetConstraints statement, KeyValueTransaction transaction, ExecutionContext context) {
+        context.getDeferredConstraints()
+                .setMode(statement.names().stream().map(QualifiedName::name).toList(), statement.isDeferred());
+        checkDeferredConstraints(transaction, context, false);
     }
 
     /** Returns context with the names of the objects in the catalog of transaction, to format regclass and the like. */

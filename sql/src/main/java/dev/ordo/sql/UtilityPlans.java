@@ -1,11 +1,13 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ddl.DdlExecutor;
 import dev.ordo.sql.executor.CompletedResult;
 import dev.ordo.sql.executor.DmlPlan;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -50,6 +52,34 @@ final class UtilityPlans {
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
             CompiledRoutine.runBlock(body, plans::plan, execution);
             return new CompletedResult("DO");
+        }
+    }
+
+    /** A command in a routine that changes only the state of the session. */
+    interface SessionCommand extends Command {
+        @Override
+        default boolean isReadOnly() {
+            return true;
+        }
+    }
+
+    record SetVariable(SessionStatement.SetVariable statement) implements SessionCommand {
+        @Override
+        public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            execution.checkWriteAllowed("SET");
+            execution.callSiteFunction(
+                    "set_config",
+                    new Object[] {statement.name(), Identifiers.formatSettingValue(statement), statement.isLocal()});
+            return new CompletedResult("SET");
+        }
+    }
+
+    record SetConstraints(SessionStatement.SetConstraints statement, SqlEngine engine) implements SessionCommand {
+        @Override
+        public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            execution.checkWriteAllowed("SET CONSTRAINTS");
+            engine.setConstraintMode(statement, execution.getTransaction(), execution);
+            return new CompletedResult("SET CONSTRAINTS");
         }
     }
 

@@ -7,7 +7,6 @@ import dev.ordo.session.Transaction;
 import dev.ordo.session.client.TransactionBlock.State;
 import dev.ordo.session.client.settings.Setting;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.SessionStatement.Begin;
 import dev.ordo.sql.ast.SessionStatement.CloseCursor;
@@ -170,10 +169,7 @@ final class SessionCommands {
     }
 
     private String setVariable(SetVariable set) {
-        List<String> items = Setting.find(set.name()) == Setting.SEARCH_PATH
-                ? set.values().stream().map(Identifiers::quote).toList()
-                : set.values();
-        context.set(set.name(), items.isEmpty() ? null : String.join(", ", items), set.isLocal());
+        context.set(set.name(), set.values().isEmpty() ? null : Identifiers.formatSettingValue(set), set.isLocal());
         return "SET";
     }
 
@@ -200,12 +196,11 @@ final class SessionCommands {
     }
 
     private String setConstraints(SetConstraints set, ReadMode mode) {
-        List<String> names = set.names().stream().map(QualifiedName::name).toList();
+
         return block.beginStatement()
                 .runOperation(
                         (transaction, sqlContext) -> {
-                            sqlContext.getDeferredConstraints().setMode(names, set.isDeferred());
-                            context.engine.getSqlEngine().checkDeferredConstraints(transaction, sqlContext, false);
+                            context.engine.getSqlEngine().setConstraintMode(set, transaction, sqlContext);
                             return "SET CONSTRAINTS";
                         },
                         false,

@@ -130,6 +130,12 @@ final class SessionContext implements ClientContext {
     }
 
     @Override
+    public Runnable saveSettings() {
+        SessionSettings.Checkpoint checkpoint = settings.createCheckpoint();
+        return () -> settings.restore(checkpoint);
+    }
+
+    @Override
     public String changeSetting(String name, String value, boolean isLocal) {
         set(name, value, isLocal);
         return getSetting(name);

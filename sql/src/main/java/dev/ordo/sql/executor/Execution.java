@@ -40,8 +40,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private final ExecutionContext context;
     private KeyValueTransaction transaction;
     private Catalog catalog;
-    private String roleName;
-    private List<String> searchPath;
+    private String sessionRoleName;
+    private List<String> sessionSearchPath;
+
+    /** The role and the search path that a routine or a constraint runs with in place of the session's. */
+    private @Nullable String roleOverride;
+
+    private @Nullable List<String> searchPathOverride;
     private boolean isWriteAllowed = true;
     private int depth;
     private long memoryBytes;
@@ -69,8 +74,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.context = context;
         this.catalog = catalogStore.load(transaction);
         context.checkRole(catalog);
-        this.roleName = context.getRoleName();
-        this.searchPath = context.getSearchPath();
+        this.sessionRoleName = context.getRoleName();
+        this.sessionSearchPath = context.getSearchPath();
     }
 
     public StatementRunner getRunner() {
@@ -98,41 +103,48 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public String getRoleName() {
-        return roleName;
+        return roleOverride != null ? roleOverride : sessionRoleName;
     }
 
     @Override
     public List<String> getSearchPath() {
-        return searchPath;
+        return searchPathOverride != null ? searchPathOverride : sessionSearchPath;
     }
 
     @Override
     public List<String> getExpandedSearchPath() {
-        return Catalog.expandSearchPath(searchPath, roleName);
+        return Catalog.expandSearchPath(getSearchPath(), getRoleName());
     }
 
     /** Returns the privileges of the current role. */
     public AccessControl getAccessControl() {
+        String roleName = getRoleName();
         if (accessControl == null || !accessControl.getRole().name().equals(roleName)) {
             accessControl = new AccessControl(catalog, catalog.getRole(roleName));
         }
         return accessControl;
     }
 
-    /** Runs action as another role and with another search path, and forbids it to write unless allowWrites. */
+    /**
+     * Runs action as another role and with another search path, and forbids it to write unless allowWrites. A null
+     * newRoleName or newSearchPath keeps the current one.
+     */
     public <T extends @Nullable Object> T runAs(
-            String newRoleName, List<String> newSearchPath, boolean allowWrites, Supplier<T> action) {
-        String outerRoleName = roleName;
-        List<String> outerSearchPath = searchPath;
+            @Nullable String newRoleName,
+            @Nullable List<String> newSearchPath,
+            boolean allowWrites,
+            Supplier<T> action) {
+        String outerRoleName = roleOverride;
+        List<String> outerSearchPath = searchPathOverride;
         boolean wasWriteAllowed = isWriteAllowed;
-        roleName = newRoleName;
-        searchPath = newSearchPath;
+        roleOverride = newRoleName != null ? newRoleName : outerRoleName;
+        searchPathOverride = newSearchPath != null ? newSearchPath : outerSearchPath;
         isWriteAllowed &= allowWrites;
         try {
             return action.get();
         } finally {
-            roleName = outerRoleName;
-            searchPath = outerSearchPath;
+            roleOverride = outerRoleName;
+            searchPathOverride = outerSearchPath;
             isWriteAllowed = wasWriteAllowed;
         }
     }
@@ -295,7 +307,31 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
-        return context.callSiteFunction(name, arguments);
+        Object result = context.callSiteFunction(name, arguments);
+        reloadSettings();
+        return result;
+    }
+
+    @Override
+    public Runnable saveSettings() {
+        Runnable restoration = context.saveSettings();
+        return () -> {
+            restoration.run();
+            reloadSettings();
+        };
+    }
+
+    /** Makes a change of the session's role or search path apply to the rest of the statement. */
+    private void reloadSettings() {
+        if (roleOverride != null && !sessionRoleName.equals(context.getRoleName())) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "cannot set parameter \"role\" within security-definer function");
+        }
+        if (searchPathOverride != null && !sessionSearchPath.equals(context.getSearchPath())) {
+            throw SqlException.unsupported("changing search_path in a function that has its own");
+        }
+        sessionRoleName = context.getRoleName();
+        sessionSearchPath = context.getSearchPath();
     }
 
     @Override

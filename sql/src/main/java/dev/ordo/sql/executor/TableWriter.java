@@ -109,11 +109,7 @@ public final class TableWriter {
         }
         for (Check check : checks) {
             Object result = check.condition.isVolatile()
-                    ? execution.<@Nullable Object>runAs(
-                            execution.getRoleName(),
-                            execution.getSearchPath(),
-                            false,
-                            () -> check.condition.evaluate(frame))
+                    ? execution.<@Nullable Object>runAs(null, null, false, () -> check.condition.evaluate(frame))
                     : check.condition.evaluate(frame);
             if (result instanceof Boolean isSatisfied && !isSatisfied) {
                 throw createRowViolation(

@@ -1,6 +1,7 @@
 package dev.ordo.sql.parser;
 
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SessionStatement;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -86,5 +87,14 @@ public final class Identifiers {
             length--;
         }
         return new String(bytes, 0, length, StandardCharsets.UTF_8);
+    }
+
+    /** Returns the values of statement as the text of its setting, in which the names of a search path are quoted. */
+    public static String formatSettingValue(SessionStatement.SetVariable statement) {
+        return String.join(
+                ", ",
+                statement.name().equals("search_path")
+                        ? statement.values().stream().map(Identifiers::quote).toList()
+                        : statement.values());
     }
 }

@@ -114,12 +114,16 @@ final class RoutineParser {
     }
 
     private void parseOption() {
-        tokens.reject("begin", "atomic");
+
         tokens.rejectAny("the function option ", "window", "transform", "support");
         if (tokens.accept("as")) {
             body = tokens.expectString();
         } else if (tokens.accept("return")) {
             body = "SELECT " + parser.parseSourceExpression().text();
+            parser.expressions.resetParameterCount(); // $n denotes a parameter of the function, not of this statement.
+            language = language == null ? "sql" : language;
+        } else if (tokens.accept("begin", "atomic")) {
+            body = parseAtomicBody();
             language = language == null ? "sql" : language;
         } else if (tokens.accept("language")) {
             language = Ascii.toLowerCase(tokens.expectLabelOrString());
@@ -146,5 +150,22 @@ final class RoutineParser {
             tokens.accept("not");
             tokens.expect("leakproof");
         }
+    }
+
+    /** Parses the statements of BEGIN ATOMIC and its END, and returns the equivalent body of a SQL function. */
+    private String parseAtomicBody() {
+        List<String> statements = new ArrayList<>();
+        while (!tokens.accept("end")) {
+            String prefix = tokens.accept("return") ? "SELECT " : "";
+            Token first = tokens.peek();
+            while (!tokens.isAtStatementEnd()) {
+                tokens.next();
+            }
+            if (!first.is(";") && tokens.isAt(";")) {
+                statements.add(prefix + tokens.getTextFrom(first));
+            }
+            tokens.expect(";");
+        }
+        return String.join(";\n", statements);
     }
 }

@@ -189,6 +189,17 @@ final class CommandParser {
         }
         boolean isModification = statement instanceof DmlStatement && !(statement instanceof Query);
         if (into != null) {
+            // A query that calls a volatile function is computed in full unless it has a limit.
+            if (!into.isStrict && statement instanceof Query query && query.limit() == null) {
+                Query firstRow = new Query(
+                        query.with(),
+                        query.body(),
+                        query.orderBy(),
+                        new Expression.IntegerLiteral(1),
+                        query.offset(),
+                        query.locking());
+                return createExecution(compilation.embed(firstRow)::run, into, true, false);
+            }
             return createExecution(sql::run, into, true, isModification);
         }
         return createExecution(

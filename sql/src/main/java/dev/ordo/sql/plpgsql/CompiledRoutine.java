@@ -103,12 +103,11 @@ public final class CompiledRoutine {
     public @Nullable Object call(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
         String roleName = routine.isSecurityDefiner()
                 ? execution.getCatalog().getRole(routine.header().ownerOid()).name()
-                : execution.getRoleName();
-        List<String> searchPath = Objects.requireNonNullElse(routine.searchPath(), execution.getSearchPath());
+                : null;
         try {
             return execution.<@Nullable Object>runAs(
                     roleName,
-                    searchPath,
+                    routine.searchPath(),
                     routine.volatility() == Routine.Volatility.VOLATILE,
                     () -> execution.<@Nullable Object>runNested(
                             CALL_DEPTH + compilation.getNestingDepth(), () -> run(resultType, arguments, execution)));

@@ -62,6 +62,7 @@ final class ErrorStatements {
         return activation -> {
             Execution execution = activation.execution;
             int savepoint = execution.getTransaction().createSavepoint();
+            Runnable settingsRestoration = execution.saveSettings();
             int heldCount = activation.getHeldCount();
             List<Activation.OpenCursor> outerCursors = activation.getCursors();
             SqlException outerError = activation.caughtError;
@@ -76,6 +77,7 @@ final class ErrorStatements {
                         .orElseThrow(() -> e);
                 execution.getTransaction().rollbackToSavepoint(savepoint);
                 execution.reloadCatalog();
+                settingsRestoration.run();
                 activation.releaseRows(heldCount);
                 activation.retainCursors(outerCursors::contains);
                 activation.values[state.index()] = e.code();
