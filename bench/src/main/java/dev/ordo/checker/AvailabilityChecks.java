@@ -61,7 +61,9 @@ final class AvailabilityChecks {
     private boolean hasFoundConnectionBroken(Attempt attempt) {
         return SqlStates.isBrokenConnection(attempt.sqlState)
                 && attempt.longestWaitMicros <= RESPONSE_LIMIT_MICROS
-                && connectivity.hasOutageEnd(attempt.site, attempt.connectMicros, attempt.startMicros);
+                && attempt.connectMicros < attempt.startMicros
+                && connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)
+                && !connectivity.isConnected(attempt.site, attempt.connectMicros, attempt.startMicros);
     }
 
     private void checkConnectedAttempt(Attempt attempt) {
@@ -103,7 +105,12 @@ final class AvailabilityChecks {
                 .filter(attempt -> attempt.site == site && attempt.isAcknowledgedUpdate())
                 .map(attempt -> attempt.endMicros)
                 .collect(Collectors.toCollection(TreeSet::new));
-        for (Range<Long> period : connectivity.getConnectedPeriods(site)) {
+        var starts = history.attempts().stream()
+                .filter(attempt -> attempt.site == site)
+                .mapToLong(attempt -> attempt.startMicros)
+                .summaryStatistics();
+        for (Range<Long> period :
+                connectivity.getConnectedPeriods(site, Range.closed(starts.getMin(), starts.getMax()))) {
             long previousMicros = period.lowerEndpoint();
             for (long micros : commitTimes.subSet(period.lowerEndpoint(), period.upperEndpoint())) {
                 checkStall(site, previousMicros, micros);

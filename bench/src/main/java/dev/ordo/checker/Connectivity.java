@@ -59,16 +59,8 @@ final class Connectivity {
         return !getOutages(site).intersects(Range.closed(startMicros, endMicros));
     }
 
-    /** Returns whether a fault of the site ended in this period. */
-    boolean hasOutageEnd(int site, long startMicros, long endMicros) {
-        return recoveries.stream()
-                .anyMatch(recovery -> recovery.site() == site
-                        && recovery.startMicros() >= startMicros
-                        && recovery.startMicros() <= endMicros);
-    }
-
-    Set<Range<Long>> getConnectedPeriods(int site) {
-        return getOutages(site).complement().subRangeSet(period).asRanges();
+    Set<Range<Long>> getConnectedPeriods(int site, Range<Long> within) {
+        return getOutages(site).complement().subRangeSet(within).asRanges();
     }
 
     List<Recovery> getRecoveries() {

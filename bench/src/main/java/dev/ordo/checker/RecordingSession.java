@@ -1,5 +1,6 @@
 package dev.ordo.checker;
 
+import com.google.common.base.Throwables;
 import dev.ordo.bench.Endpoint;
 import dev.ordo.checker.Attempt.Outcome;
 import dev.ordo.checker.Attempt.ReadMode;
@@ -128,8 +129,11 @@ final class RecordingSession implements AutoCloseable {
     private void handleError(Attempt attempt, SQLException exception) {
         String sqlState = String.valueOf(exception.getSQLState());
         attempt.sqlState = sqlState;
-        attempt.errorMessage =
-                String.valueOf(exception.getMessage()).lines().findFirst().orElse("");
+        attempt.errorMessage = Throwables.getRootCause(exception)
+                .toString()
+                .lines()
+                .findFirst()
+                .orElse("");
         boolean isDefinite = SqlStates.isDefiniteAbort(sqlState);
         attempt.outcome = attempt.isUpdate && isCommitSent && !isDefinite ? Outcome.UNKNOWN : Outcome.ABORTED;
         if (!isDefinite || connection == null) {
