@@ -1,6 +1,7 @@
 package dev.ordo.bench;
 
-import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Poisson arrivals, independent of the answers. Each free connection takes the next arrival and waits for its time,
@@ -9,11 +10,10 @@ import java.util.SplittableRandom;
 final class ArrivalSchedule {
     static final long END = Long.MAX_VALUE;
 
-    private final SplittableRandom random = new SplittableRandom();
     private final double peakRate;
     private final RunSettings.Burst burst;
     private final RunSettings settings;
-    private double elapsedSeconds;
+    private final AtomicLong lastArrivalNanos = new AtomicLong();
 
     ArrivalSchedule(double rate, RunSettings.Burst burst, RunSettings settings) {
         this.peakRate = rate * Math.max(1, burst.factor());
@@ -22,19 +22,23 @@ final class ArrivalSchedule {
     }
 
     /** Returns the next arrival in nanoseconds from the start of the warm-up, or {@link #END}. */
-    synchronized long takeNextArrival() {
+    long takeNextArrival() {
+        var random = ThreadLocalRandom.current();
         // Thinning: draws at the peak rate, and keeps each arrival with the probability of the current rate.
-        do {
-            elapsedSeconds += random.nextExponential() / peakRate;
+        while (true) {
+            long arrivalNanos = lastArrivalNanos.addAndGet(Math.round(random.nextExponential() / peakRate * 1e9));
+            double elapsedSeconds = arrivalNanos / 1e9;
             if (elapsedSeconds >= settings.warmUpSeconds() + settings.durationSeconds()) {
                 return END;
             }
-        } while (random.nextDouble(Math.max(1, burst.factor())) >= getRateFactor());
-        return (long) (elapsedSeconds * 1e9);
+            if (random.nextDouble(Math.max(1, burst.factor())) < getRateFactor(elapsedSeconds)) {
+                return arrivalNanos;
+            }
+        }
     }
 
     /** The rate rises linearly over the first half of the warm-up, while the generator's own code is compiled. */
-    private double getRateFactor() {
+    private double getRateFactor(double elapsedSeconds) {
         double measuredSeconds = elapsedSeconds - settings.warmUpSeconds();
         if (measuredSeconds < 0) {
             return Math.min(1, 2 * elapsedSeconds / settings.warmUpSeconds());

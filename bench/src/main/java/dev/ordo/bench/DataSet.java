@@ -55,6 +55,6 @@ public record DataSet(int tripCount, long bookingCount, int trainCount) {
     }
 
     static long toSeatKey(int tripId, int seatNo) {
-        return (long) tripId << 32 | seatNo;
+        return (long) tripId * TRAIN_SEAT_COUNT + seatNo;
     }
 }

@@ -1,52 +1,49 @@
 package dev.ordo.bench;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The effects of a set of updates, which the checks compare with the database. Thread-safe. */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Ledger {
     /** A sparse bit set: bit {@code id % 64} of the word with the key {@code id / 64}. */
-    private final Map<Long, Long> bookingIdWords = new HashMap<>();
+    private final Map<Long, Long> bookingIdWords = new ConcurrentHashMap<>();
 
-    private final Map<Long, Long> holdCountBySeatKey = new HashMap<>();
-    private final Map<Long, Long> kilometersByVehicleId = new HashMap<>();
-    private final Set<Long> refusedSeatKeys = new HashSet<>();
-    private final Set<Integer> soldOutTripIds = new HashSet<>();
+    private final Map<Long, Long> holdCountBySeatKey = new ConcurrentHashMap<>();
+    private final Map<Long, Long> kilometersByVehicleId = new ConcurrentHashMap<>();
+    private final Set<Long> refusedSeatKeys = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> soldOutTripIds = ConcurrentHashMap.newKeySet();
 
-    synchronized void addBooking(long bookingId) {
+    void addBooking(long bookingId) {
         bookingIdWords.merge(bookingId >>> 6, 1L << bookingId, (left, right) -> left | right);
     }
 
-    synchronized void addHold(long seatKey) {
+    void addHold(long seatKey) {
         holdCountBySeatKey.merge(seatKey, 1L, Long::sum);
     }
 
-    synchronized void addKilometers(long vehicleId, long kilometers) {
+    void addKilometers(long vehicleId, long kilometers) {
         kilometersByVehicleId.merge(vehicleId, kilometers, Long::sum);
     }
 
-    synchronized void addRefusedSeat(long seatKey) {
+    void addRefusedSeat(long seatKey) {
         refusedSeatKeys.add(seatKey);
     }
 
-    synchronized void addSoldOutTrip(int tripId) {
+    void addSoldOutTrip(int tripId) {
         soldOutTripIds.add(tripId);
     }
 
     /** Adds {@code other}, which must no longer change. */
-    synchronized void add(Ledger other) {
+    void add(Ledger other) {
         other.bookingIdWords.forEach((key, word) -> bookingIdWords.merge(key, word, (left, right) -> left | right));
         other.holdCountBySeatKey.forEach((key, count) -> holdCountBySeatKey.merge(key, count, Long::sum));
         other.kilometersByVehicleId.forEach(this::addKilometers);
         refusedSeatKeys.addAll(other.refusedSeatKeys);
         soldOutTripIds.addAll(other.soldOutTripIds);
     }
-
-    // The checks read a ledger from many threads after its last change, so the queries take no lock.
 
     boolean containsBooking(long bookingId) {
         return (bookingIdWords.getOrDefault(bookingId >>> 6, 0L) & 1L << bookingId) != 0;

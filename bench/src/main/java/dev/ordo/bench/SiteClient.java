@@ -18,8 +18,8 @@ final class SiteClient {
     private final AtomicLong lastBookingId =
             new AtomicLong(ThreadLocalRandom.current().nextLong(1 << 10, 1 << 30) << 32);
 
-    private long lastCommitNanos;
-    private long longestStallNanos;
+    private final AtomicLong lastCommitNanos = new AtomicLong();
+    private final AtomicLong longestStallNanos = new AtomicLong();
 
     SiteClient(int site, Endpoint endpoint, String applicationName, AtomicLong acknowledgedBookingId) {
         this.site = site;
@@ -36,12 +36,12 @@ final class SiteClient {
     }
 
     /** {@code measuredNanos} counts from the start of the measured period. */
-    synchronized void recordCommitTime(long measuredNanos) {
-        longestStallNanos = Math.max(longestStallNanos, measuredNanos - lastCommitNanos);
-        lastCommitNanos = Math.max(lastCommitNanos, measuredNanos);
+    void recordCommitTime(long measuredNanos) {
+        long stallNanos = measuredNanos - lastCommitNanos.getAndAccumulate(measuredNanos, Math::max);
+        longestStallNanos.accumulateAndGet(stallNanos, Math::max);
     }
 
-    synchronized long getLongestStallMillis() {
-        return longestStallNanos / 1_000_000;
+    long getLongestStallMillis() {
+        return longestStallNanos.get() / 1_000_000;
     }
 }

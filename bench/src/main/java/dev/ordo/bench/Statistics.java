@@ -2,15 +2,18 @@ package dev.ordo.bench;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.DataFormatException;
+import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedHistogram;
 
-/** Mergeable counts and latencies of a set of requests. Thread-safe. */
+/** Mergeable counts and latencies of a set of requests. It is lock-free, because a lock convoy among the workers would be measured as latency. */
 public final class Statistics {
     /** Stands for the latency of a failed request. */
     private static final long INFINITE_MICROS = 60_000_000;
@@ -31,67 +34,72 @@ public final class Statistics {
 
     record Encoded(Map<Counter, Long> counts, byte[] latencyMicros) {}
 
-    private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+    private final Map<Counter, LongAdder> counts = Maps.toMap(EnumSet.allOf(Counter.class), _ -> new LongAdder());
     private final Histogram latencyMicros;
 
     Statistics() {
-        this(new Histogram(INFINITE_MICROS, 3));
+        this(new AtomicHistogram(INFINITE_MICROS, 3));
     }
 
     private Statistics(Histogram latencyMicros) {
         this.latencyMicros = latencyMicros;
     }
 
-    /** Returns statistics that are slower and much smaller, for the many intervals of a timeline. */
+    /** Returns statistics that are less precise and much smaller, for the many intervals of a timeline. */
     static Statistics createCompact() {
-        return new Statistics(new PackedHistogram(INFINITE_MICROS, 2));
+        return new Statistics(new AtomicHistogram(INFINITE_MICROS, 2));
     }
 
-    synchronized void increment(Counter counter) {
-        counts.merge(counter, 1L, Long::sum);
+    void increment(Counter counter) {
+        getAdder(counter).increment();
     }
 
-    synchronized void recordLatency(long latencyNanos) {
+    void recordLatency(long latencyNanos) {
         latencyMicros.recordValue(latencyNanos / 1000);
     }
 
-    synchronized void recordFailure() {
+    void recordFailure() {
         increment(Counter.FAILURE);
         latencyMicros.recordValue(INFINITE_MICROS);
     }
 
     /** Adds {@code other}, which must no longer change. */
-    synchronized void add(Statistics other) {
-        other.counts.forEach((counter, count) -> counts.merge(counter, count, Long::sum));
+    void add(Statistics other) {
+        other.counts.forEach((counter, count) -> getAdder(counter).add(count.sum()));
         latencyMicros.add(other.latencyMicros);
     }
 
-    public synchronized long getCount(Counter counter) {
-        return counts.getOrDefault(counter, 0L);
+    public long getCount(Counter counter) {
+        return getAdder(counter).sum();
     }
 
-    public synchronized long getRequestCount() {
+    public long getRequestCount() {
         return latencyMicros.getTotalCount();
     }
 
     /** Returns infinity if the percentile falls among the failed requests. */
-    public synchronized double getLatencyMillis(double percentile) {
+    public double getLatencyMillis(double percentile) {
         long micros = latencyMicros.getValueAtPercentile(percentile);
         return micros > INFINITE_MICROS / 2 ? Double.POSITIVE_INFINITY : micros / 1000.0;
     }
 
+    private LongAdder getAdder(Counter counter) {
+        return Objects.requireNonNull(counts.get(counter));
+    }
+
     @JsonValue
-    synchronized Encoded encode() {
+    Encoded encode() {
         var buffer = ByteBuffer.allocate(latencyMicros.getNeededByteBufferCapacity());
         int length = latencyMicros.encodeIntoCompressedByteBuffer(buffer);
-        return new Encoded(counts, Arrays.copyOf(buffer.array(), length));
+        return new Encoded(Maps.transformValues(counts, LongAdder::sum), Arrays.copyOf(buffer.array(), length));
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Statistics decode(Encoded encoded) throws DataFormatException {
-        var statistics = new Statistics(PackedHistogram.decodeFromCompressedByteBuffer(
-                ByteBuffer.wrap(encoded.latencyMicros()), INFINITE_MICROS));
-        statistics.counts.putAll(encoded.counts());
+        var statistics = new Statistics(
+                Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded.latencyMicros()), INFINITE_MICROS));
+        encoded.counts()
+                .forEach((counter, count) -> statistics.getAdder(counter).add(count));
         return statistics;
     }
 }
