@@ -199,7 +199,7 @@ class HistoryAnalysisTest {
     }
 
     @Test
-    void excusesBrokenConnectionOnlyIfItIsOlderThanFault() {
+    void excusesBrokenConnectionOnlyIfItIsOlderThanRecovery() {
         addFault(Effect.UNAVAILABLE, 10, 20, 1);
         addAttempt(30, append(X, 1));
         setList(X, 1);
@@ -207,6 +207,8 @@ class HistoryAnalysisTest {
         setError(attempt, "08006");
         assertFailures();
         attempt.connectMicros = 25_000;
+        assertFailures();
+        attempt.connectMicros = 130_000;
         assertFailures(Check.AVAILABILITY);
     }
 
