@@ -79,3 +79,12 @@ SELECT * FROM counter
 CREATE FUNCTION add_counter(int) RETURNS int BEGIN ATOMIC INSERT INTO counter VALUES ($1, 0); RETURN CASE WHEN $1 > 0 THEN 1 END; END
 CREATE FUNCTION get_successor(int) RETURNS int RETURN $1 + 1
 SELECT add_counter(5), get_successor(2)
+CREATE FUNCTION get_total() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) + sum(n) FROM counter'
+CREATE FUNCTION list_counters() RETURNS SETOF int STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN RETURN QUERY SELECT n FROM counter; END $$
+INSERT INTO counter SELECT i + 10 + increment() * 0, get_total() FROM generate_series(1, 3) i RETURNING *
+SELECT increment() * 0, get_total()
+UPDATE counter SET n = n + 1 RETURNING id, get_total(), (SELECT sum(c) FROM list_counters() c)
+INSERT INTO counter VALUES (1, 0), (5, 0) ON CONFLICT (id) DO UPDATE SET n = get_total() RETURNING *
+WITH d AS (DELETE FROM counter WHERE id > 10 RETURNING id) SELECT id, get_total() FROM d
+CREATE PROCEDURE add_to(amount int, INOUT total int) LANGUAGE plpgsql AS $$ BEGIN total := total + amount; END $$
+DO $$ DECLARE v int := 1; BEGIN CALL add_to(total => v, amount => 2); ASSERT v = 3; END $$

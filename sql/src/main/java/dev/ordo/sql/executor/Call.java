@@ -15,6 +15,7 @@ public final class Call extends Scalar {
     private final FunctionBody.Scalar body;
     private final FunctionBody.@Nullable Binary binaryBody;
     private final boolean isStrict;
+    private final boolean readsSnapshot;
     private final boolean mayBeLarge;
     private final boolean hasStringArgument;
 
@@ -30,6 +31,7 @@ public final class Call extends Scalar {
         this.mayBeLarge =
                 function.returnType().length() < 0 && function.returnType().kind() != TypeKind.NUMERIC;
         this.body = (FunctionBody.Scalar) function.body();
+        this.readsSnapshot = RoutineBody.readsSnapshot(function);
         this.isStrict = function.definition().isStrict();
         this.binaryBody = body instanceof FunctionBody.Binary binary && isStrict ? binary : null;
     }
@@ -73,7 +75,9 @@ public final class Call extends Scalar {
         for (int i = 0; hasStringArgument && i < arguments.length; i++) {
             frame.execution.chargeWork(estimateWork(arguments[i]));
         }
-        return apply(frame.execution, arguments);
+        return readsSnapshot
+                ? frame.execution.<@Nullable Object>runOnSnapshot(frame.reader, () -> apply(frame.execution, arguments))
+                : apply(frame.execution, arguments);
     }
 
     /** Returns the work of processing value once. Arithmetic takes about quadratic time in the number of digits. */

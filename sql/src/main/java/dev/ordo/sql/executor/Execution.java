@@ -149,6 +149,23 @@ public final class Execution implements CatalogContext, ExecutionContext {
         }
     }
 
+    /** Runs action, which cannot write, on reader: the state in which the calling statement began. */
+    @SuppressWarnings("ReferenceEquality")
+    <T extends @Nullable Object> T runOnSnapshot(KeyValueTransaction reader, Supplier<T> action) {
+        KeyValueTransaction outerTransaction = transaction;
+        Catalog outerCatalog = catalog;
+        transaction = reader;
+        try {
+            return action.get();
+        } finally {
+            transaction = outerTransaction;
+            if (catalog != outerCatalog) {
+                catalog = outerCatalog;
+                accessControl = null;
+            }
+        }
+    }
+
     /** Raises 0A000 inside a function that is not volatile or that a constraint calls. */
     public void checkWriteAllowed(String commandName) {
         if (!isWriteAllowed) {

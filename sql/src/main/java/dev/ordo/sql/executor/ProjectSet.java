@@ -18,9 +18,13 @@ public record ProjectSet(Operator input, List<SetCall> calls, int ordinalitySlot
     public record SetCall(ResolvedFunction function, List<Scalar> arguments, int slot) {
         Iterator<@Nullable Object> iterate(Frame frame) {
             @Nullable Object[] values = frame.evaluateAll(arguments.toArray(new Scalar[0]));
-            return function.definition().isStrict() && Call.hasNull(values)
-                    ? Collections.emptyIterator()
-                    : ((FunctionBody.SetReturning) function.body()).iterate(frame.execution, values);
+            if (function.definition().isStrict() && Call.hasNull(values)) {
+                return Collections.emptyIterator();
+            }
+            FunctionBody.SetReturning body = (FunctionBody.SetReturning) function.body();
+            return RoutineBody.readsSnapshot(function)
+                    ? frame.execution.runOnSnapshot(frame.reader, () -> body.iterate(frame.execution, values))
+                    : body.iterate(frame.execution, values);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionContext;
+import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ public record RoutineBody(Routine routine, SqlType resultType)
     @Override
     public Iterator<@Nullable Object> iterate(FunctionContext context, @Nullable Object[] arguments) {
         return Values.asList(requireNonNull(apply(context, arguments))).iterator();
+    }
+
+    /** Returns whether function is a routine that must not see the writes of the statement that calls it. */
+    public static boolean readsSnapshot(ResolvedFunction function) {
+        return function.body() instanceof RoutineBody body && body.routine.volatility() == Routine.Volatility.STABLE;
     }
 
     /** Returns the type of one result of routine, with the fields of a record if they are known. */

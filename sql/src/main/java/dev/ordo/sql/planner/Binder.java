@@ -72,6 +72,7 @@ final class Binder {
     boolean dependsOnLiterals;
 
     boolean callsRoutine;
+    int stableCallCount;
     boolean callsVolatileRoutine;
     boolean needsSnapshot;
 
@@ -206,5 +207,10 @@ final class Binder {
     @FormatMethod
     static SqlException createError(SqlState state, String format, Object... arguments) {
         return new SqlException(state, String.format(Locale.ROOT, format, arguments));
+    }
+
+    /** Returns how many subqueries and calls of stable routines have been bound. Neither sees the statement's writes. */
+    int getSnapshotReaderCount() {
+        return subqueries.size() + stableCallCount;
     }
 }

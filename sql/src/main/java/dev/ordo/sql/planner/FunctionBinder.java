@@ -234,6 +234,7 @@ final class FunctionBinder {
         binder.access.checkPrivilege(routine, Privilege.EXECUTE);
         binder.addDependency(routine.oid(), 0);
         binder.callsRoutine = true;
+        binder.stableCallCount += RoutineBody.readsSnapshot(function) ? 1 : 0;
         binder.callsVolatileRoutine |= routine.volatility() == Routine.Volatility.VOLATILE;
         return new Invocation(function, completeArguments(routine, coerced, argumentNames));
     }

@@ -109,10 +109,10 @@ final class ModificationBinder {
                             : TableCompiler.bindDefault(binder, table, column));
         }
         BoundQuery prepared = prepareInput(input.source(), values, new BitSet(), mayReadTarget);
-        int subqueryCount = binder.subqueries.size();
+        int readerCount = binder.getSnapshotReaderCount();
         Modifications.ConflictAction onConflict =
                 insert.onConflict() == null ? null : bindOnConflict(insert.onConflict());
-        binder.needsSnapshot |= binder.subqueries.size() != subqueryCount;
+        binder.needsSnapshot |= binder.getSnapshotReaderCount() != readerCount;
         // Applications test xmax = 0 to tell an insert from the update of ON CONFLICT.
         Scalar.Slot xmax = binder.createSlot(Types.INT8, "xmax");
         List<NamedValue> systemColumns = List.of(new NamedValue("xmax", xmax));
@@ -379,9 +379,9 @@ final class ModificationBinder {
 
     /** Binds RETURNING, the last clause that can read the target's columns. */
     private List<NamedValue> bindReturning(List<SelectItem> items, Scope scope) {
-        int subqueryCount = binder.subqueries.size();
+        int readerCount = binder.getSnapshotReaderCount();
         List<NamedValue> columns = new ExpressionBinder(binder, scope, "RETURNING").bindItems(items);
-        binder.needsSnapshot |= binder.subqueries.size() != subqueryCount;
+        binder.needsSnapshot |= binder.getSnapshotReaderCount() != readerCount;
         if (binder.referencedSlots.intersects(rows.outputs)) {
             binder.access.checkPrivilege(table, Privilege.SELECT);
         }

@@ -94,7 +94,8 @@ public final class StatementPlanner {
     private DmlPlan createPlan(BoundQuery untyped, boolean returnsRows, String tagPrefix) {
         BoundQuery query = untyped.resolveUnknowns(binder);
         Operator root = binder.planner.plan(query.source()).operator();
-        DmlPlan.Effect effect = binder.needsSnapshot || (binder.callsVolatileRoutine && binder.tableScanCount > 0)
+        DmlPlan.Effect effect = binder.needsSnapshot
+                        || (binder.callsVolatileRoutine && binder.tableScanCount + binder.stableCallCount > 0)
                 ? DmlPlan.Effect.INTERLEAVED_WRITE
                 : binder.isWriting || binder.callsVolatileRoutine ? DmlPlan.Effect.WRITE : DmlPlan.Effect.NONE;
         List<ResultColumn> columns = returnsRows

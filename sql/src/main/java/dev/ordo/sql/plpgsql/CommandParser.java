@@ -235,20 +235,30 @@ final class CommandParser {
             int fieldIndex = 0;
             for (int i = 0; i < parameters.size(); i++) {
                 if (parameters.get(i).mode().isOutput()) {
-                    Variable variable = i < call.arguments().size()
-                                    && call.arguments().get(i) instanceof Expression.ColumnReference reference
+                    Variable variable = findArgument(call, i, parameters.get(i).name())
+                                    instanceof Expression.ColumnReference reference
                             ? Variable.find(lastVariable, reference.table(), reference.name())
                             : null;
                     if (variable == null) {
                         throw new SqlException(
                                 SqlState.SYNTAX_ERROR,
-                                "argument " + (i + 1)
-                                        + " of CALL is an output parameter, so it must be a variable, passed by position");
+                                "argument " + (i + 1) + " of CALL is an output parameter, so it must be a variable");
                     }
                     activation.assign(variable, result.getRow(0).getField(fieldIndex++));
                 }
             }
         });
+    }
+
+    /** Returns the argument of call for the parameter at index, which is called name, or null if it is omitted. */
+    private static @Nullable Expression findArgument(Statement.Call call, int index, @Nullable String name) {
+        for (Expression argument : call.arguments()) {
+            if (argument instanceof Expression.NamedArgument named
+                    && named.name().equals(name)) {
+                return named.value();
+            }
+        }
+        return index < call.arguments().size() ? call.arguments().get(index) : null;
     }
 
     /** @param isSingleRow whether several rows are an error even without STRICT */
