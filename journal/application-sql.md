@@ -5,12 +5,12 @@ procedures, migrations and a driver's session setup. About 400 such statements (
 hotel, a job queue, payments) went through psql to one site and to PostgreSQL 15. The supported ones of three scripts
 are now `order_entry.sql`, `hotel.sql` and `edge_cases.sql` in the comparison test.
 
-**Wrong answers.** Plain queries and modifications gave none. All were in routines:
+**Wrong answers.** Plain queries and modifications gave none. All but one were in routines:
 
 - `set_config('search_path', ...)` or `set_config('role', ...)` had no effect until the top-level statement ended, so a
   `DO` block wrote to the wrong schema. The execution had copied both values at its start. It now keeps the session's
   values apart from a function's overrides, and reads them again after a site function.
-- An exception handler did not undo `set_config`.
+- An exception handler did not undo `set_config`, and `ROLLBACK TO` did not undo `SET CONSTRAINTS`.
 - A stable function saw the writes of the statement that called it. It now reads the statement's snapshot. Only a
   statement that also calls a volatile function, or calls the stable one in `RETURNING` or `ON CONFLICT`, pays for one.
 - `SELECT f() INTO x FROM t` called a volatile `f` for every row. The query now gets `LIMIT 1`.

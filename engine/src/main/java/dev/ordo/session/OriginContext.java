@@ -51,6 +51,7 @@ final class OriginContext implements ExecutionContext {
     private final ClientContext client;
     private final long transactionTimestamp;
     private @Nullable DeferredConstraints deferredConstraints;
+    private DeferredConstraints.Modes modesBeforeStatement = DeferredConstraints.Modes.INITIAL;
 
     /** By tag: sequence values drawn by an attempt that would have blocked, which its repetition uses first. */
     private @Nullable Map<Long, ArrayDeque<Long>> unusedSequenceValues;
@@ -90,6 +91,7 @@ final class OriginContext implements ExecutionContext {
         isNonBlocking = mode == ReadMode.NON_BLOCKING;
         // Replay checks constraints in their initial modes.
         isReplayable = deferredConstraints == null || !deferredConstraints.hasChangedModes();
+        modesBeforeStatement = getConstraintModes();
         statementStartNanos = connection.site.scheduler.getNanoTime();
         noticeByteCount = 0;
         statementTimestamp = 0;
@@ -130,6 +132,7 @@ final class OriginContext implements ExecutionContext {
 
     /** Forgets an attempt that would have blocked. */
     void undoStatement() {
+        restoreConstraintModes(modesBeforeStatement);
         staleWarning = null;
         heldNotices = null;
         for (int index = capturedLength - 2; index >= 0; index -= 2) {
@@ -174,6 +177,16 @@ final class OriginContext implements ExecutionContext {
 
     boolean hasDeferredChecks() {
         return deferredConstraints != null && !deferredConstraints.isEmpty();
+    }
+
+    DeferredConstraints.Modes getConstraintModes() {
+        return deferredConstraints == null ? DeferredConstraints.Modes.INITIAL : deferredConstraints.getModes();
+    }
+
+    void restoreConstraintModes(DeferredConstraints.Modes modes) {
+        if (deferredConstraints != null) {
+            deferredConstraints.restoreModes(modes);
+        }
     }
 
     /** Throws {@link WouldBlockException} on an event loop. */

@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.PreparedSql;
@@ -187,6 +188,15 @@ public final class Transaction {
         if (recording != null) {
             recording.markResultsReceived();
         }
+    }
+
+    /** Returns the effect of SET CONSTRAINTS so far. */
+    public DeferredConstraints.Modes getConstraintModes() {
+        return context.getConstraintModes();
+    }
+
+    public void restoreConstraintModes(DeferredConstraints.Modes modes) {
+        context.restoreConstraintModes(modes);
     }
 
     /** Returns a savepoint, which needs no release. */

@@ -78,6 +78,25 @@ class SettingsTest extends ServerFixture {
     }
 
     @Test
+    void constraintModesAreUndoneWithSavepointsAndRestartedStatements() throws IOException {
+        client.queryRows(
+                "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent DEFERRABLE INITIALLY DEFERRED)");
+        client.queryRows("""
+                BEGIN; SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s;
+                INSERT INTO child VALUES (1); INSERT INTO parent VALUES (1); COMMIT""");
+        client.queryRows("""
+                CREATE PROCEDURE add_pair() LANGUAGE plpgsql AS $$ BEGIN
+                  BEGIN SET CONSTRAINTS ALL IMMEDIATE; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END;
+                  INSERT INTO child VALUES (2); INSERT INTO parent VALUES (2);
+                  SET CONSTRAINTS ALL IMMEDIATE;
+                  PERFORM current_setting('TimeZone'); -- Restarts the statement on a worker thread.
+                END $$""");
+        client.queryRows("CALL add_pair()");
+
+        assertThat(client.queryRows("SELECT id FROM child ORDER BY id")).containsExactly("1", "2");
+    }
+
+    @Test
     void searchPathKeepsQuotedNames() throws IOException {
         client.queryRows(
                 "CREATE SCHEMA \"A, b\"; CREATE TABLE \"A, b\".seats (other int); SET search_path = 'A, b', public");

@@ -17,11 +17,15 @@ public final class DeferredConstraints {
     public record Check(
             int tableOid, int foreignKeyOid, @Nullable Object[] values) {}
 
+    /** The immutable effect of SET CONSTRAINTS so far. A mode is true if it is DEFERRED. */
+    public record Modes(@Nullable Boolean modeOfAll, Map<String, Boolean> modeByName) {
+        public static final Modes INITIAL = new Modes(null, Map.of());
+    }
+
     private record CheckKey(int foreignKeyOid, ByteBuffer encodedValues) {}
 
     private final Map<CheckKey, Check> checks = new LinkedHashMap<>();
-    private final Map<String, Boolean> modeByName = new HashMap<>();
-    private @Nullable Boolean modeOfAll;
+    private Modes modes = Modes.INITIAL;
 
     /** Returns whether no check is pending. */
     public boolean isEmpty() {
@@ -41,19 +45,31 @@ public final class DeferredConstraints {
     /** Implements SET CONSTRAINTS for constraintNames, or for all constraints if the list is empty. */
     public void setMode(List<String> constraintNames, boolean isDeferred) {
         if (constraintNames.isEmpty()) {
-            modeByName.clear();
-            modeOfAll = isDeferred;
+            modes = new Modes(isDeferred, Map.of());
+            return;
         }
+        Map<String, Boolean> modeByName = new HashMap<>(modes.modeByName);
         constraintNames.forEach(name -> modeByName.put(name, isDeferred));
+        modes = new Modes(modes.modeOfAll, Map.copyOf(modeByName));
+    }
+
+    public Modes getModes() {
+        return modes;
+    }
+
+    /** Undoes the SET CONSTRAINTS that ran after {@link #getModes} returned savedModes. */
+    public void restoreModes(Modes savedModes) {
+        modes = savedModes;
     }
 
     /** Returns whether the deferrable constraint called constraintName is deferred now. */
     public boolean isDeferred(String constraintName, boolean isInitiallyDeferred) {
-        return modeByName.getOrDefault(constraintName, modeOfAll != null ? modeOfAll : isInitiallyDeferred);
+        return modes.modeByName.getOrDefault(
+                constraintName, modes.modeOfAll != null ? modes.modeOfAll : isInitiallyDeferred);
     }
 
     /** Returns whether the transaction has run SET CONSTRAINTS. */
     public boolean hasChangedModes() {
-        return modeOfAll != null || !modeByName.isEmpty();
+        return !modes.equals(Modes.INITIAL);
     }
 }

@@ -6,6 +6,7 @@ import dev.ordo.session.TransactionOptions;
 import dev.ordo.session.client.settings.SessionSettings;
 import dev.ordo.session.client.settings.Setting;
 import dev.ordo.session.client.settings.SettingValues;
+import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -38,7 +39,12 @@ final class TransactionBlock {
         }
     }
 
-    private record Savepoint(String name, long sequence, int engineSavepoint, SessionSettings.Checkpoint settings) {}
+    private record Savepoint(
+            String name,
+            long sequence,
+            int engineSavepoint,
+            SessionSettings.Checkpoint settings,
+            DeferredConstraints.Modes constraintModes) {}
 
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
 
@@ -300,7 +306,11 @@ final class TransactionBlock {
                     "the transaction exceeds maxSavepointCount=" + MAX_SAVEPOINT_COUNT);
         }
         savepoints.add(new Savepoint(
-                name, ++savepointSequence, getTransaction().createSavepoint(), context.settings.createCheckpoint()));
+                name,
+                ++savepointSequence,
+                getTransaction().createSavepoint(),
+                context.settings.createCheckpoint(),
+                getTransaction().getConstraintModes()));
     }
 
     void releaseSavepoint(String name) {
@@ -315,6 +325,7 @@ final class TransactionBlock {
         objects.closePortalsSince(savepoint.sequence());
         context.settings.restore(savepoint.settings());
         getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
+        getTransaction().restoreConstraintModes(savepoint.constraintModes());
         state = State.IN_BLOCK;
     }
 

@@ -329,11 +329,14 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return result;
     }
 
+    /** The returned action restores the modes of SET CONSTRAINTS too. */
     @Override
     public Runnable saveSettings() {
         Runnable restoration = context.saveSettings();
+        DeferredConstraints.Modes modes = getDeferredConstraints().getModes();
         return () -> {
             restoration.run();
+            getDeferredConstraints().restoreModes(modes);
             reloadSettings();
         };
     }
