@@ -41,3 +41,9 @@ on a busy machine. The full data set took 528 s on a quiet machine and 585 s on 
 The figures are in `docs/recovery.md`. The 200 MB/s default was the only rate tried at full size. It is the limit of the
 copy in all six runs, and leaves the 5-minute goal a margin of 130 s. Every rejoin had one update of 0.6 s or more, and
 reads stalled too. The joiner shared the machine with the donor and the generator, so this was not traced to either.
+
+The hour's absence ran on 4-core machines that the load nearly saturated, before the block cache change in
+`storage-overlay.md`. Logs stayed at their retention, and the copy filled 90% of the 1 Gbit/s link from a donor 40 ms
+away; a 160 ms path was not tried. The goal of a p99 rise under 10% was missed there: the donor (site 8) failed 34,433 of
+675,000 updates, and site 7 failed 28,308 without being involved, as it had at times during the hour. A fixed rate does not
+protect a donor that has no CPU to spare. Pacing the donor by its apply delay would be the next thing to try.

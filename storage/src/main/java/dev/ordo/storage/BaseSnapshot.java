@@ -11,6 +11,8 @@ import org.rocksdb.Status;
 /** The state in RocksDB at one seqno, read through the row cache. It lies under the overlay's generations. */
 final class BaseSnapshot {
     private static final int POOL_SLOTS_PER_MODE = 64;
+    /** Skipping more deleted or outdated rows in one step would hold up an event loop like a disk read. */
+    private static final int MAX_NON_BLOCKING_SKIP_COUNT = 1000;
 
     /** What all base snapshots of a store share. */
     record Context(RocksDatabase database, RowCache rowCache, LongAdder getCount, LongAdder wouldBlockCount) {}
@@ -30,7 +32,10 @@ final class BaseSnapshot {
         this.seqno = seqno;
         this.snapshot = context.database().db.getSnapshot();
         this.blockingOptions = new ReadOptions().setSnapshot(snapshot);
-        this.nonBlockingOptions = new ReadOptions().setSnapshot(snapshot).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+        this.nonBlockingOptions = new ReadOptions()
+                .setSnapshot(snapshot)
+                .setReadTier(ReadTier.BLOCK_CACHE_TIER)
+                .setMaxSkippableInternalKeys(MAX_NON_BLOCKING_SKIP_COUNT);
     }
 
     /** Returns the row of {@code key}. A miss is cached if {@code alwaysCache} is set, or if it repeats. */

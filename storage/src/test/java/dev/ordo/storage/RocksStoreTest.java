@@ -119,6 +119,29 @@ class RocksStoreTest {
     }
 
     @Test
+    void refusesANonBlockingScanOverManyDeletedRows() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            store.advanceDurableLogSeqno(Long.MAX_VALUE);
+            StoreWriter writer = store.getWriter();
+            writer.beginEntry(1);
+            for (long key = 0; key < 3000; key++) {
+                writer.delete(Longs.toByteArray(key));
+            }
+            writer.publish();
+            await().until(() -> store.getCheckpointSeqno() == 1);
+            writeEntry(store, 3000, new byte[1]);
+            try (Cursor cursor = writer.scan(Longs.toByteArray(0), Longs.toByteArray(4000), false, ReadMode.BLOCKING)) {
+                assertThat(cursor.next()).isTrue();
+                assertThat(cursor.getKey()).isEqualTo(Longs.toByteArray(3000));
+            }
+            try (Cursor cursor =
+                    writer.scan(Longs.toByteArray(0), Longs.toByteArray(4000), false, ReadMode.NON_BLOCKING)) {
+                assertThatThrownBy(cursor::next).isInstanceOf(WouldBlockException.class);
+            }
+        }
+    }
+
+    @Test
     void writePressureFollowsUnwrittenBytes() {
         try (RocksStore store = openStore("store", Duration.ZERO)) {
             assertThat(store.getWritePressure()).isZero();
