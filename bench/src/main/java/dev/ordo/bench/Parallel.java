@@ -21,7 +21,7 @@ public final class Parallel {
             }
             return results;
         } catch (ExecutionException exception) {
-            throw new SQLException(exception.getMessage(), exception);
+            throw new SQLException(exception.getCause());
         }
     }
 }
