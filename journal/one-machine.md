@@ -38,6 +38,8 @@ No request failed, and every check passed. The other 5% of the updates were refu
 - Both commits carry the rate, with the same CPU. The median run's update p99 fell from 261 to 184 ms, and its read p99
   from 120 to 16 ms. The ranges do not overlap.
 - The read p99 of 13 to 36 ms misses the target of 2 ms.
+- In both commits the generator had a growing heap, which can stall it, and its stalls count as latency. Later commits
+  pre-touch that heap; these runs were not repeated with it.
 - The last column is the time that the virtual cores waited for the host's, from the cluster's start to the end of the
   run, including the further measurements below. It was higher in every `baseline` run. We did not find out whether
   that commit causes it, for example by [its growing heap](measuring-on-virtual-machines.md), so part of the
