@@ -137,17 +137,24 @@ public final class Transaction {
         Operation<PreparedSql> operation =
                 (transaction, sqlContext) -> site.sqlEngine.prepare(text, declaredTypes, transaction, sqlContext);
         RecordingTransaction current = recording;
-        if (current != null) {
-            return runGuarded(current, mode, () -> operation.run(current, context));
-        }
+        boolean isConfirmed = isStateConfirmed();
         try {
+            if (current != null) {
+                return runGuarded(current, mode, () -> operation.run(current, context));
+            }
             return site.readLatest(mode, transaction -> {
                 context.beginStatement(transaction, mode);
                 return operation.run(transaction, context);
             });
         } catch (SqlException e) {
+            // Any other error may stem from an outdated catalog.
             if (!e.code().equals(SqlState.SYNTAX_ERROR.code())) {
-                gate.checkOpen(options, false, false); // The error may stem from an outdated catalog.
+                if (current == null) {
+                    gate.checkOpen(options, false, false);
+                }
+                if (!isConfirmed) {
+                    throw UnconfirmedSnapshot.createRefusal();
+                }
             }
             throw e;
         }
@@ -292,9 +299,13 @@ public final class Transaction {
         return current;
     }
 
+    private boolean isStateConfirmed() {
+        return site.lease.hasHeldLease() || options.minSeqno() == UnconfirmedSnapshot.ANY_SEQNO;
+    }
+
     private RecordingTransaction takeSnapshot(ReadMode mode) {
         byte[] requestKey = getRequestKey();
-        boolean isConfirmed = site.lease.hasHeldLease() || options.minSeqno() == UnconfirmedSnapshot.ANY_SEQNO;
+        boolean isConfirmed = isStateConfirmed();
         Snapshot snapshot = site.store.acquireSnapshot();
         try {
             SqlException refusal = requestKey == null ? null : RequestTable.findRefusal(snapshot, requestKey, mode);

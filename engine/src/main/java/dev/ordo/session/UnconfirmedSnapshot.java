@@ -38,11 +38,15 @@ final class UnconfirmedSnapshot implements StoreReader {
 
     private static void checkNotTableData(byte[] key) {
         if (TableLayout.readStorageId(new ByteReader(key)) >= 0) {
-            throw new SqlException(
-                            SqlState.CANNOT_CONNECT_NOW,
-                            "read refused: this site has not reached a majority since it started, and may lack commits"
-                                    + " that it acknowledged before")
-                    .withHint("Use another site, or SET ordo.min_seqno = 1 to accept any state.");
+            throw createRefusal();
         }
+    }
+
+    static SqlException createRefusal() {
+        return new SqlException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "read refused: this site has not reached a majority since it started, and may lack commits"
+                                + " that it acknowledged before")
+                .withHint("Use another site, or SET ordo.min_seqno = 1 to accept any state.");
     }
 }

@@ -188,6 +188,9 @@ class ClientGuaranteesTest {
         reconnected.options = withConsistency(ReadConsistency.STALE);
 
         assertThat(catchError(() -> reconnected.run(READ)).code()).isEqualTo("57P03");
+        assertThat(catchError(() -> reconnected.run("SELECT * FROM created_later"))
+                        .code())
+                .isEqualTo("57P03");
         assertThat(reconnected.run("SELECT 1")).containsExactly("1");
         reconnected.options = new TransactionOptions(ReadConsistency.STALE, 1, null, false);
         assertThat(reconnected.run(READ)).containsExactly("0");
