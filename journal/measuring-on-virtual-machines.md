@@ -34,6 +34,11 @@ Nothing here is near its limit, and we expected about 2 cores. The machines were
    threads), and the generator 2. With the site's 3 that is 6.5 of 8. The guest kernel also packs threads onto few
    cores: with 17% idle, threads waited 170 to 390 µs in the run queue for each time slice, and a commit crosses about
    a dozen such wake-ups.
+6. **The generator's heap, too.** In 60 s runs at 40,000 updates/s, single sites seemed to stall for 1 to 5 s, and `peak`
+   failed 1.7% of its requests. We guessed a lock convoy among the generator's threads, and made it lock-free. That guess
+   was wrong: a sampler that fired on the stall found the generator's threads blocked in `shmem_fallocate`, which is ZGC
+   growing the heap, and the site idle. With a fixed heap and the lock-free generator, measured only together, the same
+   run had no failure and a p99 of 168 ms. The update p99 with 200,000 reads/s went from 187-210 ms to 177-194 ms.
 
 ## What did not help
 
@@ -49,8 +54,17 @@ Pinning the site to 5 cores and the generator to 3 did help: read p99 fell from 
 machines, though not on the busiest ones. Machines of its own for the generator were no way out, because the virtual
 network adds 3 ms to each client round trip and costs the site's machine CPU for each packet.
 
-Without reads, the same 20,000 updates/s leave the machines half idle, and the p99 is 135 ms. So the gap to the target
+Without reads, the same 20,000 updates/s leave the machines half idle, and the p99 is 135 to 139 ms. So the gap to the target
 with reads is queueing for CPU, not the commit protocol. [performance.md](../docs/performance.md) has the current figures.
+
+We replaced two of the nine machines early on, because their hosts had taken five times as much CPU time from them as from
+most others. The figures from pinning on are from the new set, or from a second set of nine.
+
+## The peers
+
+The first runs of PostgreSQL had a 6 s warm-up on cold machines, and several generators started late. They were unfair to
+it and were repeated with 20 s. Its `storm` runs were void both times, because backends of the preceding `peak` still held
+the hot rows' locks. Galera had 6 s of warm-up, and 15 s for `uniform`. Neither peer was tuned further, nor run with reads.
 
 ## Next
 
