@@ -29,9 +29,13 @@ class RocksStoreTest {
     Path directory;
 
     private RocksStore openStore(String name, Duration generationInterval) {
+        return openStore(name, generationInterval, Duration.ofMillis(20));
+    }
+
+    private RocksStore openStore(String name, Duration generationInterval, Duration flushInterval) {
         return RocksStore.open(
                 directory.resolve(name),
-                new StoreOptions(8 << 20, 16 << 10, 1 << 20, 1 << 30, generationInterval, Duration.ofMillis(20)));
+                new StoreOptions(8 << 20, 16 << 10, 1 << 20, 1 << 30, generationInterval, flushInterval));
     }
 
     private static void writeEntry(Store store, long seqno, byte[] value) {
@@ -120,7 +124,8 @@ class RocksStoreTest {
 
     @Test
     void refusesANonBlockingScanOverManyDeletedRows() {
-        try (RocksStore store = openStore("store", Duration.ZERO)) {
+        // After a flush, RocksDB may drop the deletion markers, and the scan then has nothing to skip.
+        try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1))) {
             store.advanceDurableLogSeqno(Long.MAX_VALUE);
             StoreWriter writer = store.getWriter();
             writer.beginEntry(1);
