@@ -1,9 +1,9 @@
 package dev.ordo.session;
 
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.sql.KeyValueTransaction.ClaimResult;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
 import dev.ordo.statemachine.Hashes;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;

@@ -1,6 +1,6 @@
 package dev.ordo.session;
 
-import dev.ordo.sql.KeyDescription;
+import dev.ordo.sql.engine.KeyDescription;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.BufferedResult;

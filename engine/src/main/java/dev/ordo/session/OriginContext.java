@@ -2,7 +2,6 @@ package dev.ordo.session;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
@@ -10,6 +9,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;

@@ -1,8 +1,8 @@
 package dev.ordo.session;
 
-import dev.ordo.sql.KeyValueCursor;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Write;

@@ -1,9 +1,9 @@
 package dev.ordo.session;
 
-import dev.ordo.sql.KeyDescription;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.engine.KeyDescription;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.storage.ReadMode;

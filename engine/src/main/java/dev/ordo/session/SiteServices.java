@@ -1,8 +1,5 @@
 package dev.ordo.session;
 
-import dev.ordo.sql.KeyDescription;
-import dev.ordo.sql.KeyValueTransaction;
-import dev.ordo.sql.SqlEngine;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
@@ -10,8 +7,11 @@ import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.engine.KeyDescription;
+import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StateMachine;

@@ -2,11 +2,11 @@ package dev.ordo.session;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.BufferedResult;

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.sql.KeyValueCursor;
-import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;

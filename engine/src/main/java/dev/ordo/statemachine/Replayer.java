@@ -1,8 +1,8 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.SqlEngine;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.SnapshotExpiredException;

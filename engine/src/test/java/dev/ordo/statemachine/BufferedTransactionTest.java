@@ -2,7 +2,7 @@ package dev.ordo.statemachine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;

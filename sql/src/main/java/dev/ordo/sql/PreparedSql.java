@@ -1,13 +1,14 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared statement. It is thread-safe, shared between sessions, and outlives changes of the catalog. */
 public interface PreparedSql {
-    /** Returns the text given to {@link SqlEngine#prepare}. */
+    /** Returns the text given to {@code SqlEngine.prepare}. */
     String getText();
 
     /** Returns the syntax tree. */

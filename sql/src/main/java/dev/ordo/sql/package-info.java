@@ -1,6 +1,6 @@
 /**
- * The entry point of SQL processing. A statement is a deterministic function of its text, its parameters, a {@link
- * dev.ordo.sql.KeyValueTransaction} and an {@link dev.ordo.sql.ExecutionContext}.
+ * The interfaces between SQL processing and its caller. A statement is a deterministic function of its text, its
+ * parameters, a {@link dev.ordo.sql.keyspace.KeyValueTransaction} and an {@link dev.ordo.sql.ExecutionContext}.
  */
 @NullMarked
 package dev.ordo.sql;

@@ -3,6 +3,7 @@ package dev.ordo.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

@@ -1,5 +1,7 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

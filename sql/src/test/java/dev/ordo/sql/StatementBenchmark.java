@@ -1,6 +1,8 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Parser;

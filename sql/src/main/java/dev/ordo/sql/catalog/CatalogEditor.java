@@ -1,6 +1,6 @@
 package dev.ordo.sql.catalog;
 
-import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -2,8 +2,8 @@ package dev.ordo.sql.catalog;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.ordo.sql.KeyValueCursor;
-import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

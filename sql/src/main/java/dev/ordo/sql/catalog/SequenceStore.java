@@ -1,8 +1,8 @@
 package dev.ordo.sql.catalog;
 
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.nio.ByteBuffer;
 
 /**

@@ -2,9 +2,9 @@ package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 
 /** The entry point of DDL. */
 public final class DdlExecutor {

@@ -1,8 +1,8 @@
 package dev.ordo.sql.ddl;
 
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.SchemaChange;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;

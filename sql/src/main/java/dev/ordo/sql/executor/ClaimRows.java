@@ -2,7 +2,7 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;

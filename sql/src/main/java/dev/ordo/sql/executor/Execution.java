@@ -2,7 +2,6 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
@@ -10,6 +9,7 @@ import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;

@@ -1,7 +1,7 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.KeyValueCursor;
-import dev.ordo.sql.KeyValueTransaction;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that passes every call on to another one. */

@@ -2,10 +2,10 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.sql.KeyValueCursor;
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.ordo.sql.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;

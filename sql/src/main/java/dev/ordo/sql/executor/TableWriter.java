@@ -1,12 +1,12 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.KeyValueTransaction;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;

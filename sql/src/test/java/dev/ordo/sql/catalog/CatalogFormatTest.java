@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
-import dev.ordo.sql.KeyValueCursor;
 import dev.ordo.sql.TestDatabase;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

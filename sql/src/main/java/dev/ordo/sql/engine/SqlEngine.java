@@ -1,11 +1,17 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
+import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.system.SystemRelations;

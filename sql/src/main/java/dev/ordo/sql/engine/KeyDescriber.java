@@ -1,4 +1,4 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;

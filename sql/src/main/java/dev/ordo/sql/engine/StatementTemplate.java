@@ -1,5 +1,7 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.parser.Lexer;

@@ -1,4 +1,4 @@
-package dev.ordo.sql;
+package dev.ordo.sql.keyspace;
 
 /**
  * A position in a key range, initially before the first entry. A cursor sees the writes that its transaction made

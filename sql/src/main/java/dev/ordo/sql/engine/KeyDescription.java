@@ -1,4 +1,4 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
 /**
  * A key in SQL terms.

@@ -1,5 +1,7 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ddl.DdlExecutor;

@@ -1,5 +1,7 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
@@ -15,6 +17,7 @@ import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.planner.TableCompiler;

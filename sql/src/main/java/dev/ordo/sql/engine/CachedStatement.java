@@ -1,5 +1,9 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.error.SqlException;
@@ -7,6 +11,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;

@@ -1,9 +1,10 @@
-package dev.ordo.sql;
+package dev.ordo.sql.engine;
 
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.ParsedStatement;

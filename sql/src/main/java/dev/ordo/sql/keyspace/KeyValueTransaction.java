@@ -1,4 +1,4 @@
-package dev.ordo.sql;
+package dev.ordo.sql.keyspace;
 
 import org.jspecify.annotations.Nullable;
 
