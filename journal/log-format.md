@@ -37,3 +37,15 @@ Stale bytes:
 `SegmentedLogTest` compares the log with a model under random appends, truncations, resets and restarts. It also damages
 one file at random (a bit, a zeroed tail, a truncation) and requires that the log reports damage exactly when records are
 missing.
+
+## A restart after a failed fsync
+
+The running process handled case 3, but a restart did not. Recovery called `fdatasync`, read the records beyond the sync
+mark, and reported them as durable. After a writeback error Linux marks the pages clean and, on ext4 and XFS, keeps their
+new content in the cache. The error is reported once, so the new process's `fdatasync` succeeds, and its reads return
+records that the disk does not hold. The site would then ack them.
+
+Dropping the tail is wrong, because after a power loss the mark is one group behind what was acked. Reading with
+`O_DIRECT` is not available on every file system. Recovery now writes each record beyond the mark again, with the same
+bytes, and syncs. That is at most two groups. The regression test stands in for the eviction by zeroing each record
+after it has been read; no device with injected write errors was used.

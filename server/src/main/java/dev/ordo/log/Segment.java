@@ -60,6 +60,16 @@ final class Segment {
         return (int) checksum.getValue() ^ salt;
     }
 
+    ByteBuffer encodeRecord(long seqno, byte[] record) {
+        return putRecordHeader(ByteBuffer.allocate(RECORD_HEADER_BYTES + record.length), seqno, record)
+                .put(record)
+                .flip();
+    }
+
+    ByteBuffer putRecordHeader(ByteBuffer buffer, long seqno, byte[] record) {
+        return buffer.putInt(record.length).putInt(computeChecksum(seqno, record));
+    }
+
     ByteBuffer encodeSyncMark(long nextSeqno) {
         return ByteBuffer.allocate(SYNC_MARK_BYTES)
                 .putLong(nextSeqno)

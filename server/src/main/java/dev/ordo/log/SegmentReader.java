@@ -42,6 +42,11 @@ final class SegmentReader implements Closeable {
         return nextSeqno;
     }
 
+    /** Returns the offset of the next record in the file. */
+    long getOffset() {
+        return offset;
+    }
+
     /** Returns the seqno after the last record that is known to have been durable. */
     long readSyncMark() throws IOException {
         ByteBuffer mark = ByteBuffer.allocate(Segment.SYNC_MARK_BYTES);

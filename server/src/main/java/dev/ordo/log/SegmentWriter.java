@@ -39,7 +39,7 @@ final class SegmentWriter implements Closeable {
         if (buffer.remaining() < Segment.RECORD_HEADER_BYTES) {
             writeBuffer();
         }
-        buffer.putInt(record.length).putInt(segment.computeChecksum(nextSeqno, record));
+        segment.putRecordHeader(buffer, nextSeqno, record);
         for (int copiedBytes = 0; copiedBytes < record.length; ) {
             if (!buffer.hasRemaining()) {
                 writeBuffer();

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A durable sequence of non-empty records with consecutive seqnos.
  *
- * <p>A record's bytes in a segment are never overwritten while the manifest names the segment: after a restart, a
+ * <p>A record's bytes in a segment are never changed while the manifest names the segment: after a restart, a
  * failed write or the removal of a suffix, the log continues in a new segment. So no stale record can reappear.
  *
  * <p>One thread writes. Any thread may call {@link #readRecords}, {@link #adjustSpareFiles} and the getters.
@@ -94,15 +94,24 @@ public final class SegmentedLog implements Closeable {
             boolean isLast = endSeqno == Long.MAX_VALUE;
             long durableEndSeqno = isLast ? reader.readSyncMark() : endSeqno;
             while (nextSeqno < endSeqno) {
+                long offset = reader.getOffset();
                 byte[] record = nextSeqno < durableEndSeqno ? reader.readRecord() : reader.tryReadRecord();
                 if (record == null) {
+                    channel.force(false);
                     // The recovered tail will be reported as durable, so damage to it must be detected from now on.
                     StateFile.writeFully(channel, segment.encodeSyncMark(nextSeqno), 0);
                     return;
                 }
-                if (nextSeqno++ >= firstSeqno) {
+                if (nextSeqno >= firstSeqno) {
                     consumer.accept(record);
                 }
+                if (nextSeqno >= durableEndSeqno) {
+                    // After a failed fsync, Linux keeps the pages in its cache but marks them clean. The record may
+                    // thus
+                    // be readable and not on the disk, and a later fsync writes it only if it is dirty again.
+                    StateFile.writeFully(channel, segment.encodeRecord(nextSeqno, record), offset);
+                }
+                nextSeqno++;
             }
         }
     }

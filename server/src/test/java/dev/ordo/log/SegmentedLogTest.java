@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -219,6 +220,37 @@ class SegmentedLogTest {
         try (SegmentedLog log = reopenLog()) {
             assertThat(log.getDamage()).get().asString().contains("restored copy");
             assertThat(recovered).hasSize(1);
+        }
+    }
+
+    @Test
+    void recoveredTailIsDurableIfItWasOnlyInPageCache() throws IOException {
+        Path file = directory.resolve("segment-1");
+        List<byte[]> records = new ArrayList<>();
+        byte[] syncMark;
+        try (SegmentedLog log = createLog()) {
+            records.addAll(appendRecords(log, 1, 10));
+            syncMark = Arrays.copyOf(Files.readAllBytes(file), Segment.SYNC_MARK_BYTES);
+            records.addAll(appendRecords(log, 11, 10));
+        }
+        // The second fsync failed, so the old sync mark remains. Each of its records is evicted once it has been read.
+        overwriteBytes(file, 0, syncMark);
+        try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            log.recoverRecords(11, _ -> {
+                try {
+                    overwriteBytes(
+                            file,
+                            getRecordOffset(log.getNextSeqno()),
+                            new byte[Segment.RECORD_HEADER_BYTES + RECORD_BYTES]);
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            });
+            assertThat(log.getNextSeqno()).isEqualTo(21);
+        }
+        try (SegmentedLog log = reopenLog()) {
+            assertThat(log.getDamage()).isEmpty();
+            assertThat(recovered).containsExactlyElementsOf(records);
         }
     }
 
