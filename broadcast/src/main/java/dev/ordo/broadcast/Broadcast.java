@@ -38,6 +38,7 @@ public final class Broadcast {
     private final PayloadPool pool;
     private final Election election;
     private final Delivery delivery;
+    private final Outbox outbox;
     private final Submissions submissions;
     private final Sequencer sequencer;
     private final Follower follower;
@@ -85,10 +86,11 @@ public final class Broadcast {
         pool = new PayloadPool(site);
         election = new Election(site, peers, log, disk, vote);
         delivery = new Delivery(site, log, disk, listener, recoveredLog);
-        submissions = new Submissions(site, peers, log, pool, election);
+        outbox = new Outbox(site, peers, log, election);
+        submissions = new Submissions(site, outbox, log, pool, election);
         sequencer = new Sequencer(site, peers, log, disk, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
-        stability = new Stability(site, peers, log, disk, election);
+        stability = new Stability(site, peers, log, disk, election, outbox);
         rejoining = new Rejoining(site, peers, log, disk, election);
         repair = new LogRepair(site, peers, log, disk, election, delivery);
         logServer = new LogServer(site, peers, log, disk, pool, election);
@@ -236,7 +238,8 @@ public final class Broadcast {
         }
         delayNanos = Math.min(delayNanos, sequencer.flush());
         disk.writeEntries();
-        delayNanos = Math.min(delayNanos, stability.flush());
+        stability.flush();
+        delayNanos = Math.min(delayNanos, outbox.flush());
         delivery.flush();
         return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
     }

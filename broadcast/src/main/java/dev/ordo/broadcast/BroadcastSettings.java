@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param failureTimeoutNanos the silence after which a site counts as failed; other timeouts are derived from it
  * @param diskTimeoutNanos the age of an unsynced write at which the disk counts as stalled
- * @param coalescingNanos the minimum interval between two seqno assignments, and between two acks
+ * @param coalescingNanos the minimum interval between two seqno assignments, and the unit of the {@link Outbox}'s intervals
  * @param relayPayloads whether origins send payloads to the sequencer alone, which forwards them. It keeps origins'
  *     traffic low, but multiplies the sequencer's by the number of sites, so it is off by default. Turn it on only where
  *     the sequencer has far more bandwidth than the others (journal/payload-dissemination.md)

@@ -29,6 +29,12 @@ final class Peer {
     /** When a report last said that it hears this site directly. */
     long confirmedNanos;
 
+    /** When a frame was last sent to it. */
+    long sentNanos;
+
+    /** Whether a frame was sent to it since the last {@link Outbox#flush}. */
+    boolean hasUnflushedFrames;
+
     /** The site that forwards frames to it, or 0. */
     int relaySiteId;
     /** Whether frames pass both ways, by any route. */

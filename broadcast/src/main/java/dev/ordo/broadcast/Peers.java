@@ -101,12 +101,12 @@ final class Peers {
     }
 
     void send(Peer peer, Channel channel, Message message) {
-        sendFrame(peer, channel, MessageCodec.encode(message, scratchWriter));
+        sendFrame(peer, channel, encode(message));
     }
 
     /** Sends to the sites in {@code siteSet} that are alive. The others catch up from a log when they return. */
     void sendToAll(long siteSet, Channel channel, Message message) {
-        byte[] frame = MessageCodec.encode(message, scratchWriter);
+        byte[] frame = encode(message);
         for (Peer peer : peers) {
             if (SiteSet.contains(siteSet, peer.id) && peer.isAlive()) {
                 sendFrame(peer, channel, frame);
@@ -116,8 +116,9 @@ final class Peers {
 
     /** Sends on the direct link, to test it, and also through a relay if the link has failed. */
     void sendHeartbeat(Peer peer, Message.Heartbeat heartbeat) {
-        byte[] frame = MessageCodec.encode(heartbeat, scratchWriter);
+        byte[] frame = encode(heartbeat);
         network.send(peer.id, Channel.CONTROL, frame);
+        peer.hasUnflushedFrames = true;
         if (peer.relaySiteId == 0) {
             return;
         }
@@ -137,7 +138,13 @@ final class Peers {
         network.send(relayed.destinationSiteId(), relayed.channel(), frame);
     }
 
-    private void sendFrame(Peer peer, Channel channel, byte[] frame) {
+    byte[] encode(Message message) {
+        return MessageCodec.encode(message, scratchWriter);
+    }
+
+    void sendFrame(Peer peer, Channel channel, byte[] frame) {
+        peer.sentNanos = site.getNowNanos();
+        peer.hasUnflushedFrames = true;
         if (peer.relaySiteId == 0) {
             network.send(peer.id, channel, frame);
         } else {
@@ -147,7 +154,7 @@ final class Peers {
 
     private void sendThrough(int relaySiteId, Peer peer, Channel channel, byte[] frame) {
         Relayed relayed = new Relayed(site.id, peer.id, channel, frame);
-        network.send(relaySiteId, channel, MessageCodec.encode(relayed, scratchWriter));
+        network.send(relaySiteId, channel, encode(relayed));
     }
 
     private boolean hasFreshReport(Peer peer) {

@@ -1,7 +1,6 @@
 package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.Handover;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the sequencer role to the site that minimizes the worst commit latency, and away from a site that must stop. */
@@ -140,39 +139,19 @@ final class Placement {
      * @param absentSiteId a site to leave out, or 0
      */
     private long computeCostNanos(int sequencerId, int absentSiteId) {
-        long[] ownRoundTripMicros = peers.getRoundTripMicros();
         long memberSet = peers.selectWithSelf(Peer::canAck) & log.getRecipientSet() & ~SiteSet.of(absentSiteId);
-        int[] voterIds = SiteSet.toList(memberSet & log.getVoterSet()).stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
-        int quorumSize = Long.bitCount(log.getVoterSet()) / 2 + 1;
-        if (voterIds.length < quorumSize) {
+        PathDelays delays = new PathDelays(site, peers, memberSet, log.getVoterSet());
+        if (!delays.hasQuorum()) {
             return site.failureTimeoutNanos;
         }
-        long[] ackDelaysNanos = new long[voterIds.length];
         long worstNanos = 0;
         long totalNanos = 0;
         for (int originId : SiteSet.toList(memberSet)) {
-            for (int index = 0; index < voterIds.length; index++) {
-                ackDelaysNanos[index] = estimateDelayNanos(sequencerId, voterIds[index], ownRoundTripMicros)
-                        + estimateDelayNanos(voterIds[index], originId, ownRoundTripMicros);
-            }
-            Arrays.sort(ackDelaysNanos);
-            long latencyNanos =
-                    estimateDelayNanos(originId, sequencerId, ownRoundTripMicros) + ackDelaysNanos[quorumSize - 1];
+            long latencyNanos = delays.estimateDelayNanos(originId, sequencerId)
+                    + delays.estimateStabilityNanos(sequencerId, originId);
             worstNanos = Math.max(worstNanos, latencyNanos);
             totalNanos += latencyNanos;
         }
         return worstNanos + totalNanos / Long.bitCount(memberSet) / 10;
-    }
-
-    private long estimateDelayNanos(int sourceId, int destinationId, long[] ownRoundTripMicros) {
-        if (sourceId == destinationId) {
-            return 0;
-        }
-        long[] roundTripMicros = sourceId == site.id
-                ? ownRoundTripMicros
-                : peers.get(sourceId).report.roundTripMicros();
-        return estimateRoundTripNanos(roundTripMicros, destinationId, site.failureTimeoutNanos) / 2;
     }
 }

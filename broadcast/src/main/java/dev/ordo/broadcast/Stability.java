@@ -1,6 +1,5 @@
 package dev.ordo.broadcast;
 
-import dev.ordo.broadcast.Message.Ack;
 import java.util.Arrays;
 
 /**
@@ -13,17 +12,17 @@ final class Stability {
     private final ReplicatedLog log;
     private final DiskQueue disk;
     private final Election election;
+    private final Outbox outbox;
     private final long[] ackedSeqnos = new long[Configuration.MAX_SITE_ID + 1];
     private LogPosition ack = LogPosition.NONE;
-    private boolean isAckUnsent;
-    private long ackSentNanos;
 
-    Stability(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election) {
+    Stability(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Outbox outbox) {
         this.site = site;
         this.peers = peers;
         this.log = log;
         this.disk = disk;
         this.election = election;
+        this.outbox = outbox;
     }
 
     /** Returns this incarnation's latest ack. */
@@ -50,8 +49,8 @@ final class Stability {
         }
     }
 
-    /** Acks what has become durable, and counts the acks. Returns the nanoseconds until it should be called again. */
-    long flush() {
+    /** Acks what has become durable, and counts the acks. */
+    void flush() {
         long view = election.getView();
         long durableSeqno = disk.getDurableSeqno();
         // The entry must be of the highest view seen, so a site that has voted acks no older view.
@@ -60,26 +59,11 @@ final class Stability {
                 && view != 0
                 && log.contains(view, durableSeqno)) {
             ack = new LogPosition(view, durableSeqno);
-            isAckUnsent = true;
+            outbox.replaceAck(ack);
         }
         if (log.getStableSeqno() < log.getLastSeqno()) {
             countAcks();
         }
-        return sendAck();
-    }
-
-    private long sendAck() {
-        if (!isAckUnsent) {
-            return Long.MAX_VALUE;
-        }
-        long remainingNanos = site.settings.coalescingNanos() - site.getNanosSince(ackSentNanos);
-        if (remainingNanos > 0) {
-            return remainingNanos;
-        }
-        isAckUnsent = false;
-        ackSentNanos = site.getNowNanos();
-        peers.sendToAll(log.getRecipientSet(), Channel.CONTROL, new Ack(ack));
-        return Long.MAX_VALUE;
     }
 
     /** Counts only the acks of the last entry's view: acks of different views never add up. */

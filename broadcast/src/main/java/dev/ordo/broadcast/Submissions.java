@@ -1,6 +1,5 @@
 package dev.ordo.broadcast;
 
-import dev.ordo.broadcast.Message.Submission;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -10,7 +9,7 @@ final class Submissions {
     private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
     private final LocalSite site;
-    private final Peers peers;
+    private final Outbox outbox;
     private final ReplicatedLog log;
     private final PayloadPool pool;
     private final Election election;
@@ -27,9 +26,9 @@ final class Submissions {
     /** When a payload was last ordered or resubmitted, or none was waiting. */
     private long progressNanos;
 
-    Submissions(LocalSite site, Peers peers, ReplicatedLog log, PayloadPool pool, Election election) {
+    Submissions(LocalSite site, Outbox outbox, ReplicatedLog log, PayloadPool pool, Election election) {
         this.site = site;
-        this.peers = peers;
+        this.outbox = outbox;
         this.log = log;
         this.pool = pool;
         this.election = election;
@@ -118,6 +117,6 @@ final class Submissions {
 
     private void send(Payload payload, long recipientSet) {
         pool.add(payload);
-        peers.sendToAll(recipientSet, Channel.PAYLOAD, new Submission(payload));
+        outbox.addPayload(payload, recipientSet);
     }
 }

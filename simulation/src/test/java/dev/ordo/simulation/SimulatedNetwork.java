@@ -25,6 +25,9 @@ final class SimulatedNetwork {
     private final long[][][] lastArrivalNanos =
             new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1][Channel.values().length];
 
+    private final long[][] lastTransmissionNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
+    private final long[][] transmissionCounts = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
+
     SimulatedNetwork(EventLoop loop) {
         this.loop = loop;
     }
@@ -71,9 +74,18 @@ final class SimulatedNetwork {
         return !isCut[firstId][secondId][channelIndex] && !isCut[secondId][firstId][channelIndex];
     }
 
+    /** Returns at how many different instants frames were sent on the link. */
+    long getTransmissionCount(int sourceId, int destinationId) {
+        return transmissionCounts[sourceId][destinationId];
+    }
+
     /** Runs {@code arrival} once for each copy of the frame that arrives. */
     void transmit(int sourceId, int destinationId, Channel channel, byte[] frame, Runnable arrival) {
         loop.addToDigest(Arrays.hashCode(frame));
+        if (lastTransmissionNanos[sourceId][destinationId] != loop.getNowNanos()) {
+            lastTransmissionNanos[sourceId][destinationId] = loop.getNowNanos();
+            transmissionCounts[sourceId][destinationId]++;
+        }
         if (isCut[sourceId][destinationId][channel.ordinal()] || loop.drawChance(lossProbability)) {
             return;
         }

@@ -1,0 +1,25 @@
+package dev.ordo.simulation;
+
+import static dev.ordo.simulation.EventLoop.MILLISECOND;
+import static dev.ordo.simulation.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** How often a busy site transmits to each peer. The frames of one instant share packets. */
+class TrafficScenarioTest {
+    @Test
+    void holdsFramesOnlyOnLinksWithSlack() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), MILLISECOND, 100).startSites();
+        // From site 8, site 1 is the sequencer, site 7 waits for its ack, and site 2 needs nothing for 18 ms.
+        assertThat(countTransmissionsInSecond(scenario, 8, 1)).isGreaterThan(700);
+        assertThat(countTransmissionsInSecond(scenario, 8, 7)).isGreaterThan(700);
+        assertThat(countTransmissionsInSecond(scenario, 8, 2)).isBetween(120L, 150L);
+    }
+
+    private static long countTransmissionsInSecond(Scenario scenario, int sourceId, int destinationId) {
+        long startCount = scenario.network.getTransmissionCount(sourceId, destinationId);
+        scenario.loop.runFor(SECOND);
+        return scenario.network.getTransmissionCount(sourceId, destinationId) - startCount;
+    }
+}
