@@ -10,4 +10,13 @@ public interface Scheduler {
 
     /** Runs task after delayNanos, which may be 0. Tasks are short, never block, and run one at a time. */
     void schedule(Runnable task, long delayNanos);
+
+    /**
+     * Runs task, which submits payloads, about intervalNanos after its previous run at previousNanos. An implementation
+     * may run it beside the other tasks, and up to half an interval early or late, so that the payloads share packets
+     * with other messages. The caller schedules it again only once it has started.
+     */
+    default void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
+        schedule(task, Math.max(0, previousNanos + intervalNanos - getNanoTime()));
+    }
 }

@@ -5,7 +5,6 @@ import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.Outcome;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Batches this site's messages into payloads, and tells each sender what became of its message, within a timeout.
- * {@link #submit} is thread-safe; the rest runs on the scheduler, where the futures complete.
+ * {@link #submit} is thread-safe; the other methods run on the scheduler, where the futures complete. Batches may be
+ * built on another thread, which only appends to {@link #pendingBatches}.
  */
 final class Submitter {
     /** Leaves room within the promised 3 s for the timer's resolution and the reply. */
@@ -64,12 +64,14 @@ final class Submitter {
     private final AtomicLong pendingByteCount = new AtomicLong();
 
     /** In submission order. */
-    private final ArrayDeque<Batch> pendingBatches = new ArrayDeque<>();
+    private final ConcurrentLinkedQueue<Batch> pendingBatches = new ConcurrentLinkedQueue<>();
 
     /** Starts at a random value, so that a payload of an earlier engine of this site matches no batch. */
-    private long nextBatchId;
+    private volatile long nextBatchId;
 
+    /** Written under this object's lock, so that no payload is submitted after the end of its epoch. */
     private long epoch;
+
     private volatile long lastFlushNanos;
     private volatile boolean isClosed;
 
@@ -99,7 +101,7 @@ final class Submitter {
         if (isClosed) {
             dropQueuedMessages();
         } else if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
-            scheduler.schedule(this::flush, Math.max(0, lastFlushNanos + batchIntervalNanos - nowNanos));
+            scheduler.scheduleBatch(this::flush, lastFlushNanos, batchIntervalNanos);
         }
         return submission.future;
     }
@@ -109,7 +111,7 @@ final class Submitter {
         return pendingByteCount.get();
     }
 
-    private void flush() {
+    private synchronized void flush() {
         lastFlushNanos = scheduler.getNanoTime();
         isFlushScheduled.set(false);
         while (!isClosed && !queue.isEmpty()) {
@@ -123,8 +125,10 @@ final class Submitter {
                 next.encoding = null;
                 submissions.add(next);
             }
-            byte[] payload = MessageCodec.encodeBatch(nextBatchId, messages);
-            pendingBatches.add(new Batch(nextBatchId++, epoch, lastFlushNanos, payload.length, submissions));
+            long batchId = nextBatchId;
+            nextBatchId = batchId + 1;
+            byte[] payload = MessageCodec.encodeBatch(batchId, messages);
+            pendingBatches.add(new Batch(batchId, epoch, lastFlushNanos, payload.length, submissions));
             pendingByteCount.addAndGet(payload.length);
             cluster.submit(payload);
         }
@@ -159,8 +163,10 @@ final class Submitter {
             }
         }
         if (endsEpoch) {
-            epoch++;
-            cluster.endEpoch();
+            synchronized (this) {
+                epoch++;
+                cluster.endEpoch();
+            }
         }
         while (!pendingBatches.isEmpty() && isAnswered(pendingBatches.element())) {
             removeOldestBatch();
@@ -169,7 +175,9 @@ final class Submitter {
 
     /** Answers everything that is pending, and drops later messages. */
     void close() {
-        isClosed = true;
+        synchronized (this) {
+            isClosed = true;
+        }
         while (!pendingBatches.isEmpty()) {
             completeOldestBatch(new TimedOut());
         }

@@ -3,9 +3,9 @@ package dev.ordo.server;
 import dev.ordo.broadcast.Broadcast;
 import dev.ordo.broadcast.BroadcastStatus;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -20,9 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProtocolThread implements AutoCloseable {
     private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long TIMER_TOLERANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+    /** How long queued events run before the sockets are read again. Netty's default is a second. */
+    private static final long TASK_QUANTUM_MILLIS = 2;
+
+    private record BatchRequest(Runnable task, long previousNanos, long intervalNanos) {}
 
     private final SiteThreads threads;
-    private final EventLoopGroup group;
     private final EventLoop eventLoop;
     private @Nullable Broadcast broadcast;
     private Runnable effectFlusher = () -> {};
@@ -30,6 +35,16 @@ final class ProtocolThread implements AutoCloseable {
     private @Nullable Future<?> timer;
     private long timerDeadlineNanos;
     private long reportedAppliedSeqno;
+    private boolean hasDiskEvent;
+
+    /** The latest moment for the batch after the last one. */
+    private long batchDeadlineNanos = System.nanoTime();
+
+    private volatile @Nullable BatchRequest batchRequest;
+
+    /** Whether this thread will look at {@link #batchRequest} by {@link #batchDeadlineNanos} without a wake-up. */
+    private volatile boolean isPollingForBatch;
+
     private volatile @Nullable BroadcastStatus status;
     private volatile long statusNanos;
     private volatile long appliedSeqno;
@@ -37,8 +52,13 @@ final class ProtocolThread implements AutoCloseable {
 
     ProtocolThread(SiteThreads threads) {
         this.threads = threads;
-        group = new MultiThreadIoEventLoopGroup(1, threads.createFactory("protocol"), NioIoHandler.newFactory());
-        eventLoop = group.next();
+        eventLoop = new SingleThreadIoEventLoop(
+                null,
+                threads.createFactory("protocol"),
+                NioIoHandler.newFactory(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MILLIS);
     }
 
     EventLoop getEventLoop() {
@@ -64,6 +84,22 @@ final class ProtocolThread implements AutoCloseable {
             if (!isStopped) {
                 throw exception;
             }
+        }
+    }
+
+    /** As {@link #post}, for an event of the log. A completed sync causes acks, which a waiting batch can join. */
+    void postDiskEvent(Consumer<Broadcast> event) {
+        post(core -> {
+            hasDiskEvent = true;
+            event.accept(core);
+        });
+    }
+
+    /** Implements {@link dev.ordo.session.Scheduler#scheduleBatch}. Under steady load it causes no wake-up. */
+    void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
+        batchRequest = new BatchRequest(task, previousNanos, intervalNanos);
+        if (!isPollingForBatch) {
+            post(_ -> {});
         }
     }
 
@@ -106,13 +142,42 @@ final class ProtocolThread implements AutoCloseable {
     private void queueFlush() {
         if (!isFlushQueued && !isStopped) {
             isFlushQueued = true;
-            eventLoop.execute(() -> runGuarded(this::flushBroadcast));
+            eventLoop.execute(() -> runGuarded(this::prepareFlush));
         }
     }
 
     private void handleTimer() {
         timer = null;
         queueFlush();
+    }
+
+    private boolean runBatchIfDue() {
+        boolean sendsAcks = hasDiskEvent;
+        hasDiskEvent = false;
+        long nowNanos = System.nanoTime();
+        boolean isOverdue = nowNanos - batchDeadlineNanos >= 0;
+        if (isOverdue) {
+            isPollingForBatch = false; // Before the read below, so that a request is either seen or posts a wake-up.
+        }
+        BatchRequest request = batchRequest;
+        if (request == null
+                || !(isOverdue || (sendsAcks && nowNanos - request.previousNanos() >= request.intervalNanos() / 2))) {
+            return false;
+        }
+        batchRequest = null;
+        batchDeadlineNanos = nowNanos + request.intervalNanos() * 3 / 2;
+        isPollingForBatch = true;
+        request.task().run();
+        return true;
+    }
+
+    private void prepareFlush(Broadcast core) {
+        if (runBatchIfDue()) {
+            // The batch has posted its payloads. They must precede the flush, to leave together with the acks.
+            eventLoop.execute(() -> runGuarded(this::flushBroadcast));
+        } else {
+            flushBroadcast(core);
+        }
     }
 
     private void flushBroadcast(Broadcast core) {
@@ -123,7 +188,11 @@ final class ProtocolThread implements AutoCloseable {
         }
         long delayNanos = Math.min(core.flush(), STATUS_INTERVAL_NANOS);
         long nowNanos = System.nanoTime();
-        if (timer == null || nowNanos + delayNanos - timerDeadlineNanos < -TimeUnit.MICROSECONDS.toNanos(100)) {
+        if (isPollingForBatch) {
+            delayNanos = Math.clamp(batchDeadlineNanos - nowNanos, 0, Math.max(0, delayNanos));
+        }
+        // A timer that is too early is replaced as well, because that is cheaper than its wake-up.
+        if (timer == null || Math.abs(nowNanos + delayNanos - timerDeadlineNanos) > TIMER_TOLERANCE_NANOS) {
             if (timer != null) {
                 timer.cancel(false);
             }
@@ -146,6 +215,6 @@ final class ProtocolThread implements AutoCloseable {
     @Override
     public void close() {
         isStopped = true;
-        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

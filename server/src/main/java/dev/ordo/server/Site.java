@@ -94,7 +94,7 @@ final class Site implements SiteMonitor.Source {
                 retentionBytes,
                 this::getRemovableSeqno,
                 () -> Optional.ofNullable(storeFailure).or(store::getWriteFailure),
-                protocolThread::post,
+                protocolThread::postDiskEvent,
                 metrics::recordLogSync,
                 threads);
         closer.register(logStore::close);
@@ -113,7 +113,7 @@ final class Site implements SiteMonitor.Source {
                 createEngineConfig(configuration),
                 store,
                 cluster,
-                scheduler,
+                new EngineScheduler(scheduler, protocolThread),
                 new SecureRandom(),
                 recovery.getAdminFunctions());
         ApplyPipeline pipeline = new ApplyPipeline(

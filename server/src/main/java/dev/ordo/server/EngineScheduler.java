@@ -1,0 +1,26 @@
+package dev.ordo.server;
+
+import dev.ordo.session.Scheduler;
+
+/** Runs the engine's batches on the protocol thread, which sends them, and its other tasks on the timer thread. */
+record EngineScheduler(SystemScheduler timer, ProtocolThread protocolThread) implements Scheduler {
+    @Override
+    public long getNanoTime() {
+        return timer.getNanoTime();
+    }
+
+    @Override
+    public long getWallClockMicros() {
+        return timer.getWallClockMicros();
+    }
+
+    @Override
+    public void schedule(Runnable task, long delayNanos) {
+        timer.schedule(task, delayNanos);
+    }
+
+    @Override
+    public void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
+        protocolThread.scheduleBatch(task, previousNanos, intervalNanos);
+    }
+}
