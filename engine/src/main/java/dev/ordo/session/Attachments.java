@@ -3,12 +3,10 @@ package dev.ordo.session;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.statemachine.AttachmentTable;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,8 +107,7 @@ final class Attachments {
     private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
     private final Map<String, AttachedSites> attachedSitesByClient = new HashMap<>();
 
-    /** By site: a time after which no lease that was ordered so far is valid. */
-    private final long[] leaseEndNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private final List<PeerLease> leasesBySite = new ArrayList<>();
 
     /** By site: the number of clients that are attached both there and here. */
     private final int[] sharedClientCountBySite = new int[Configuration.MAX_SITE_ID + 1];
@@ -134,9 +131,9 @@ final class Attachments {
         this.counters = counters;
         long nowNanos = scheduler.getNanoTime();
         nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
-        Arrays.fill(leaseEndNanosBySite, nowNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS);
         for (int id = 0; id <= Configuration.MAX_SITE_ID; id++) {
             waitersBySite.add(new ArrayDeque<>());
+            leasesBySite.add(new PeerLease(nowNanos));
         }
         try (Snapshot snapshot = store.acquireSnapshot()) {
             for (AttachmentTable.Attachment row : AttachmentTable.readAll(snapshot)) {
@@ -155,14 +152,14 @@ final class Attachments {
      * Attaches client unless it is attached. The future completes when that has succeeded or failed. The site must have held
      * a lease, so that the message follows all lease messages that remove its attachments. Thread-safe.
      */
-    CompletableFuture<Void> attach(LocalClient client, long timeoutNanos) {
+    CompletableFuture<Void> attach(LocalClient client) {
         synchronized (client) {
             if (client.isAttached) {
                 return Futures.DONE;
             }
             if (client.pendingAttach == null || client.pendingAttach.isDone()) {
                 client.pendingAttach = submitter
-                        .submit(MessageCodec.encodeMessage(new Message.Attach(client.identity)), timeoutNanos)
+                        .submit(new Message.Attach(client.identity))
                         .thenAccept(delivery -> client.isAttached = delivery instanceof Submitter.Applied);
             }
             return client.pendingAttach;
@@ -187,12 +184,14 @@ final class Attachments {
         }
     }
 
-    /** Notes a lease message, which its origin sent before now. */
-    void handleLease(int originSiteId, boolean isStarting, long nowNanos) {
-        if (isStarting) {
+    /** Notes a lease message. It also shows its origin's progress, for the case that no direct link carries reports. */
+    void handleLease(int originSiteId, Message.Lease lease, long nowNanos) {
+        if (lease.isStarting()) {
             List.copyOf(attachedSitesByClient.keySet()).forEach(identity -> handleDetach(identity, originSiteId));
         }
-        leaseEndNanosBySite[originSiteId] = nowNanos + LeaseKeeper.MAX_PEER_DURATION_NANOS;
+        leasesBySite.get(originSiteId).handleRenewal(lease, nowNanos);
+        progress.recordAppliedSeqno(originSiteId, lease.digestSeqno());
+        releaseWaiters(originSiteId, nowNanos);
     }
 
     /**
@@ -210,8 +209,9 @@ final class Attachments {
         boolean mayPassDeadline = false;
         for (long rest = otherSites; rest != 0; rest &= rest - 1) {
             int peerSiteId = Long.numberOfTrailingZeros(rest);
-            mayPassDeadline |= leaseEndNanosBySite[peerSiteId] - deadlineNanos > 0;
-            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanosBySite[peerSiteId], wait::releaseSite));
+            long leaseEndNanos = leasesBySite.get(peerSiteId).getEndNanos();
+            mayPassDeadline |= leaseEndNanos - deadlineNanos > 0;
+            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanos, wait::releaseSite));
             releaseWaiters(peerSiteId, wait.startNanos);
         }
         if (mayPassDeadline) {

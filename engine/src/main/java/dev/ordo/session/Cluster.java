@@ -23,6 +23,9 @@ public interface Cluster {
     /** Returns the sites of the configuration, this one included, in id order. */
     List<Site> getSites();
 
+    /** Returns whether this site exchanges messages with a majority, even if the order is stalled. */
+    boolean hasMajority();
+
     /** Reports that this site's state digest at seqno differs from a majority's. The engine has stopped serving. */
     void reportDivergence(long seqno);
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes an update transaction from its COMMIT to the answer: early abort, admission, submission, outcome. */
 final class Committer {
+    /** From the client's request to its last possible answer. Waits before the submission end earlier by a timeout. */
+    private static final long ANSWER_TIMEOUT_NANOS = Submitter.DEFAULT_TIMEOUT_NANOS + Submitter.MIN_TIMEOUT_NANOS;
+
     /** Applying a large transaction takes time, so its timeout grows by this much for each chunk. */
     private static final long TIMEOUT_NANOS_PER_CHUNK = TimeUnit.MILLISECONDS.toNanos(30);
 
@@ -35,7 +38,8 @@ final class Committer {
             byte @Nullable [] requestKey,
             Connection connection,
             ReadGate gate) {
-        CompletableFuture<Void> leaseWait = site.lease.awaitCurrent();
+        CompletableFuture<Void> leaseWait =
+                site.lease.awaitUsable(false, gate.getAnswerStartNanos() + Submitter.DEFAULT_TIMEOUT_NANOS);
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
             throw gate.createRefusal(true);
         }
@@ -100,8 +104,7 @@ final class Committer {
             this.gate = gate;
             this.message = message;
             this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
-            this.deadlineNanos =
-                    gate.getCommitStartNanos(site.scheduler.getNanoTime()) + Submitter.DEFAULT_TIMEOUT_NANOS;
+            this.deadlineNanos = gate.getAnswerStartNanos() + ANSWER_TIMEOUT_NANOS;
         }
 
         void abortEarly(Outcome.Conflict conflict) {

@@ -255,7 +255,7 @@ public final class Engine implements AutoCloseable {
         } else if (message instanceof Message.RequestTurn request) {
             site.turns.handleRequest(request.key(), originSiteId, nowNanos);
         } else if (message instanceof Message.Lease lease) {
-            site.attachments.handleLease(originSiteId, lease.isStarting(), nowNanos);
+            site.attachments.handleLease(originSiteId, lease, nowNanos);
             if (site.digests.checkLease(entry, lease) && !site.lease.isRevoked()) {
                 site.lease.revoke();
                 site.submitter.close();

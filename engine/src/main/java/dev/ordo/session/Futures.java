@@ -23,6 +23,13 @@ final class Futures {
         future.complete(null);
     }
 
+    /** Returns a future that completes at deadlineNanos, unless the caller completes it earlier. */
+    static CompletableFuture<Void> createTimed(Scheduler scheduler, long deadlineNanos) {
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        scheduler.schedule(() -> complete(future), Math.max(0, deadlineNanos - scheduler.getNanoTime()));
+        return future;
+    }
+
     /** Runs action when future completes, and logs an exception that would otherwise be lost. */
     @SuppressWarnings("FutureReturnValueIgnored") // The returned future cannot fail.
     static <T extends @Nullable Object> void whenDone(CompletableFuture<T> future, Consumer<T> action) {

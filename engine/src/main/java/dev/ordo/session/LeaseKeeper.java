@@ -5,6 +5,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
@@ -21,43 +22,69 @@ import java.util.concurrent.TimeUnit;
 final class LeaseKeeper {
     static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-    /** The longest that another site's lease lasts on this site's clock, with clock rates that differ by up to 2%. */
-    static final long MAX_PEER_DURATION_NANOS = DURATION_NANOS + DURATION_NANOS / 50;
-
     private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Statements wait for a renewal once less than this remains, so that the lease does not expire before they start. */
+    private static final long MIN_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** For this long after the lease has expired, statements wait for a renewal. Then they are refused at once. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
+    /** The grace period of a site that is in contact with a majority, where a view change may be running. */
+    private static final long CONNECTED_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);
+
+    /** A site counts as cut off after this long without a majority. A change of routes takes less. */
+    private static final long CUT_OFF_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final int UPTIME_CLUSTER_VERSION = 2;
+
     private final Store store;
+    private final Cluster cluster;
+    private final StateMachine stateMachine;
     private final Scheduler scheduler;
     private final Submitter submitter;
     private final DigestMonitor digests;
     private final RowIds rowIds;
     private final long storedOrderedTimeMillis;
+    private final long startNanos;
 
     private volatile long deadlineNanos;
 
-    /** The deadline of the last lease that was valid on arrival. Renewals that arrive expired do not prolong a wait. */
+    /** The deadline of the last lease that was usable on arrival. Renewals that arrive too late do not prolong a wait. */
     private volatile long graceStartNanos;
 
     private volatile boolean hasHeldLease;
     private volatile boolean isRevoked;
 
-    /** Completes at the next renewal, or when the grace period has ended. */
+    /** Whether the site has held a lease, and has been in contact with a majority lately. */
+    private volatile boolean isConnected;
+
+    /** Completes at the next renewal, and when {@link #isWorthWaiting} may have become false. */
     private volatile CompletableFuture<Void> nextChange = new CompletableFuture<>();
 
     private long nextRenewalNanos;
+    private long lastMajorityNanos;
 
-    LeaseKeeper(Store store, Scheduler scheduler, Submitter submitter, DigestMonitor digests, RowIds rowIds) {
+    LeaseKeeper(
+            Store store,
+            Cluster cluster,
+            StateMachine stateMachine,
+            Scheduler scheduler,
+            Submitter submitter,
+            DigestMonitor digests,
+            RowIds rowIds) {
         this.store = store;
+        this.cluster = cluster;
+        this.stateMachine = stateMachine;
         this.scheduler = scheduler;
         this.submitter = submitter;
         this.digests = digests;
         this.rowIds = rowIds;
-        this.deadlineNanos = scheduler.getNanoTime();
-        this.graceStartNanos = deadlineNanos;
-        this.nextRenewalNanos = deadlineNanos;
+        this.startNanos = scheduler.getNanoTime();
+        this.deadlineNanos = startNanos;
+        this.graceStartNanos = startNanos;
+        this.nextRenewalNanos = startNanos;
+        this.lastMajorityNanos = startNanos;
         try (Snapshot snapshot = store.acquireSnapshot()) {
             storedOrderedTimeMillis =
                     ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis();
@@ -66,6 +93,11 @@ final class LeaseKeeper {
 
     boolean isCurrent() {
         return scheduler.getNanoTime() - deadlineNanos < 0 && !isRevoked;
+    }
+
+    /** Returns whether the lease will outlast the start of a statement. */
+    boolean isUsable() {
+        return deadlineNanos - scheduler.getNanoTime() > MIN_REMAINING_NANOS && !isRevoked;
     }
 
     boolean hasHeldLease() {
@@ -77,10 +109,18 @@ final class LeaseKeeper {
         return isRevoked;
     }
 
-    /** Returns a future that completes when the site is current, or when waiting for that is in vain. */
-    CompletableFuture<Void> awaitCurrent() {
-        CompletableFuture<Void> change = nextChange; // Read first, so that a renewal cannot slip in between.
-        return isCurrent() || isGracePeriodOver(scheduler.getNanoTime()) ? Futures.DONE : change;
+    /**
+     * Returns a future that completes when the lease is usable, when waiting for that is in vain, or at waitEndNanos.
+     *
+     * @param mayAnswerStale whether the caller can do without a lease, so that a cut-off site does not wait at all
+     */
+    CompletableFuture<Void> awaitUsable(boolean mayAnswerStale, long waitEndNanos) {
+        if (!isWorthWaiting(mayAnswerStale)) {
+            return Futures.DONE;
+        }
+        CompletableFuture<Void> result = Futures.createTimed(scheduler, waitEndNanos);
+        continueWait(result, mayAnswerStale);
+        return result;
     }
 
     /** Returns the warning that marks a result read at snapshotSeqno without a lease. */
@@ -105,10 +145,18 @@ final class LeaseKeeper {
                     digests.getLatestSeqno(),
                     digests.getLatestDigest(),
                     rowIds.needsBlock(),
-                    !hasHeldLease);
+                    !hasHeldLease,
+                    stateMachine.getClusterVersion() >= UPTIME_CLUSTER_VERSION
+                            ? TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos)
+                            : 0);
             Futures.whenDone(submitter.submit(message), delivery -> handleDelivery(delivery, nowNanos));
         }
-        if (isGracePeriodOver(nowNanos)) {
+        if (cluster.hasMajority()) {
+            lastMajorityNanos = nowNanos;
+        }
+        boolean wasConnected = isConnected;
+        isConnected = hasHeldLease && nowNanos - lastMajorityNanos < CUT_OFF_DELAY_NANOS;
+        if (isGracePeriodOver(nowNanos) || wasConnected != isConnected) {
             signalChange();
         }
     }
@@ -126,15 +174,28 @@ final class LeaseKeeper {
             }
             deadlineNanos = sendNanos + DURATION_NANOS;
             hasHeldLease = true;
-            if (isCurrent()) {
+            if (isUsable()) {
                 graceStartNanos = deadlineNanos;
                 signalChange();
             }
         }
     }
 
+    private void continueWait(CompletableFuture<Void> result, boolean mayAnswerStale) {
+        CompletableFuture<Void> change = nextChange; // Read first, so that a renewal cannot slip in between.
+        if (!result.isDone() && isWorthWaiting(mayAnswerStale)) {
+            Futures.whenDone(change, _ -> continueWait(result, mayAnswerStale));
+        } else {
+            Futures.complete(result);
+        }
+    }
+
+    private boolean isWorthWaiting(boolean mayAnswerStale) {
+        return !isUsable() && !isGracePeriodOver(scheduler.getNanoTime()) && (isConnected || !mayAnswerStale);
+    }
+
     private boolean isGracePeriodOver(long nowNanos) {
-        return nowNanos - graceStartNanos >= GRACE_NANOS || isRevoked;
+        return nowNanos - graceStartNanos >= (isConnected ? CONNECTED_GRACE_NANOS : GRACE_NANOS) || isRevoked;
     }
 
     private void signalChange() {

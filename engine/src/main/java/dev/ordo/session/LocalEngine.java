@@ -109,6 +109,11 @@ public final class LocalEngine implements AutoCloseable {
         }
 
         @Override
+        public boolean hasMajority() {
+            return true;
+        }
+
+        @Override
         public void reportDivergence(long seqno) {
             throw new AssertionError("a single site cannot diverge: seqno=" + seqno);
         }

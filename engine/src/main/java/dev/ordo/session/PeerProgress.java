@@ -40,6 +40,10 @@ final class PeerProgress {
         return peerSiteId == siteId ? store.getPublishedSeqno() : appliedSeqnoBySite.get(peerSiteId);
     }
 
+    void recordAppliedSeqno(int peerSiteId, long seqno) {
+        appliedSeqnoBySite.accumulateAndGet(peerSiteId, seqno, Math::max);
+    }
+
     /** Sets the delay that this site reports. */
     void setLocalDelay(long delayNanos, long nowNanos) {
         delayNanosBySite[siteId] = delayNanos;
@@ -68,7 +72,7 @@ final class PeerProgress {
     void handleReport(int peerSiteId, byte[] message, long nowNanos) {
         if (message.length == MESSAGE_BYTES && message[0] == FORMAT_VERSION) {
             ByteReader in = new ByteReader(message, 1, MESSAGE_BYTES - 1);
-            appliedSeqnoBySite.accumulateAndGet(peerSiteId, in.readLong(), Math::max);
+            recordAppliedSeqno(peerSiteId, in.readLong());
             delayNanosBySite[peerSiteId] = in.readLong();
             reportNanosBySite[peerSiteId] = nowNanos;
         }

@@ -3,8 +3,6 @@ package dev.ordo.session;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.Message;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Decides whether the site may answer a transaction's next statement, and waits until it may. */
@@ -15,8 +13,8 @@ final class ReadGate {
     /** Whether a strict transaction's barrier has been applied. */
     private volatile boolean hasPassedBarrier;
 
-    private boolean hasWaited;
-    private long waitStartNanos;
+    /** How long the transaction has waited here since its client's last answer. */
+    private volatile long waitedNanos;
 
     ReadGate(Connection connection) {
         this.connection = connection;
@@ -25,35 +23,17 @@ final class ReadGate {
 
     /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. */
     CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
-        boolean isCurrent = site.lease.isCurrent();
-        if (isCurrent ? hasSnapshot || isFreshEnough(options) : mayAnswerStale(options)) {
+        if (site.lease.isUsable() && (hasSnapshot || isFreshEnough(options))) {
             return Futures.DONE;
         }
-        CompletableFuture<Void> leaseWait = site.lease.awaitCurrent();
+        long startNanos = getAnswerStartNanos();
+        long deadlineNanos = startNanos + Submitter.DEFAULT_TIMEOUT_NANOS;
+        CompletableFuture<Void> leaseWait = site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos);
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
             return Futures.DONE;
         }
-        hasWaited = true;
-        waitStartNanos = site.scheduler.getNanoTime();
-        if (hasSnapshot) {
-            return leaseWait;
-        }
-        List<CompletableFuture<?>> waits = new ArrayList<>();
-        Attachments.LocalClient client = connection.getLocalClient();
-        long deadlineNanos = waitStartNanos + Submitter.DEFAULT_TIMEOUT_NANOS;
-        waits.add(leaseWait.thenCompose(_ -> site.lease.hasHeldLease()
-                ? site.attachments.attach(client, deadlineNanos - site.scheduler.getNanoTime())
-                : Futures.DONE));
-        if (options.consistency() == ReadConsistency.STRICT && !hasPassedBarrier) {
-            waits.add(site.submitter
-                    .submit(new Message.Barrier())
-                    .thenAccept(delivery -> hasPassedBarrier = delivery instanceof Submitter.Applied));
-        }
-        if (site.store.getPublishedSeqno() < options.minSeqno()) {
-            waits.add(site.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos));
-        }
-
-        return CompletableFuture.allOf(waits.toArray(new CompletableFuture<?>[0]));
+        return (hasSnapshot ? leaseWait : new FreshnessWait(options, deadlineNanos).start(leaseWait))
+                .thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
     }
 
     /** Throws unless the site may answer now. Returns whether the answer must be marked stale. */
@@ -87,16 +67,18 @@ final class ReadGate {
     }
 
     /**
-     * Returns when the wait for the commit's outcome starts to count: at an earlier wait of this transaction if its
-     * client has had no answer since, so that both together keep the bound.
+     * Returns when the next wait starts to count: now, less the transaction's waits since its client's last answer. All of
+     * them together thus keep the bound, and the time that statements run is not part of it.
      */
-    long getCommitStartNanos(long nowNanos) {
-        return hasWaited ? waitStartNanos : nowNanos;
+    long getAnswerStartNanos() {
+        return site.scheduler.getNanoTime() - waitedNanos;
     }
 
     /** Notes that the client has had an answer. */
     void resetWait() {
-        hasWaited = false;
+        if (waitedNanos != 0) {
+            waitedNanos = 0;
+        }
     }
 
     private boolean mayAnswerStale(TransactionOptions options) {
@@ -104,8 +86,63 @@ final class ReadGate {
     }
 
     private boolean isFreshEnough(TransactionOptions options) {
-        return connection.getLocalClient().touchIfAttached()
-                && (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier)
+        return connection.getLocalClient().touchIfAttached() && hasReachedSeqnos(options);
+    }
+
+    private boolean hasReachedSeqnos(TransactionOptions options) {
+        return (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier)
                 && (options.minSeqno() == 0 || site.store.getPublishedSeqno() >= options.minSeqno());
+    }
+
+    /**
+     * The wait of a transaction's first statement. A view change may drop its messages, or deliver them when the lease has
+     * expired, so it repeats until all conditions hold at once.
+     */
+    private final class FreshnessWait {
+        private final TransactionOptions options;
+        private final long deadlineNanos;
+        private final Attachments.LocalClient client = connection.getLocalClient();
+        private final CompletableFuture<Void> result;
+        private CompletableFuture<Void> barrier = Futures.DONE;
+
+        FreshnessWait(TransactionOptions options, long deadlineNanos) {
+            this.options = options;
+            this.deadlineNanos = deadlineNanos;
+            this.result = Futures.createTimed(site.scheduler, deadlineNanos);
+        }
+
+        CompletableFuture<Void> start(CompletableFuture<Void> leaseWait) {
+            submitBarrier(); // It travels together with the renewal.
+            Futures.whenDone(leaseWait, _ -> handleLeaseWaitEnd());
+            return result;
+        }
+
+        private void handleLeaseWaitEnd() {
+            if (!site.lease.isCurrent()
+                    || site.scheduler.getNanoTime() - deadlineNanos >= 0
+                    || client.isRetired()
+                    || (client.touchIfAttached() && hasReachedSeqnos(options))) {
+                Futures.complete(result);
+                return;
+            }
+            submitBarrier();
+            CompletableFuture<Void> seqnoWait = site.store.getPublishedSeqno() < options.minSeqno()
+                    ? site.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos)
+                    : Futures.DONE;
+            Futures.whenDone(
+                    CompletableFuture.allOf(site.attachments.attach(client), barrier, seqnoWait),
+                    _ -> Futures.whenDone(
+                            site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos), _ -> handleLeaseWaitEnd()));
+        }
+
+        private void submitBarrier() {
+            if (options.consistency() == ReadConsistency.STRICT && barrier.isDone() && !hasPassedBarrier) {
+                barrier = site.submitter.submit(new Message.Barrier()).thenAccept(delivery -> {
+                    if (delivery instanceof Submitter.Applied) {
+                        hasPassedBarrier = true;
+                    }
+                });
+            }
+        }
     }
 }

@@ -71,7 +71,7 @@ final class SiteServices {
         stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
         submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());
         digests = new DigestMonitor(config.siteId(), cluster);
-        lease = new LeaseKeeper(store, scheduler, submitter, digests, rowIds);
+        lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, submitter, digests, rowIds);
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(store, progress, scheduler, submitter, counters);

@@ -41,6 +41,8 @@ public sealed interface Message {
      * @param needsRowIds whether the origin asks for a new block of row ids
      * @param isStarting whether the origin has applied no lease since it started. It has then attached no client, so the
      *     attachments of its earlier runs are removed
+     * @param uptimeMicros when the origin sent it, on its monotonic clock and counted from its start. It is 0, for
+     *     unknown, below cluster version 2
      */
     record Lease(
             long wallClockMillis,
@@ -48,7 +50,8 @@ public sealed interface Message {
             long digestSeqno,
             long digest,
             boolean needsRowIds,
-            boolean isStarting)
+            boolean isStarting,
+            long uptimeMicros)
             implements Message {}
 
     /** Has no effect. Once applied, everything that was ordered before its submission is applied too. */

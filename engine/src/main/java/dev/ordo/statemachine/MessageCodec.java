@@ -39,6 +39,7 @@ public final class MessageCodec {
 
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
+    private static final int HAS_UPTIME = 4;
 
     private static final LZ4Compressor COMPRESSOR = LZ4Factory.safeInstance().fastCompressor();
     private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -96,13 +97,7 @@ public final class MessageCodec {
                         .writeVarInt(chunk.index())
                         .writeSizedBytes(chunk.step());
             case Message.DiscardChunks discard -> out.writeByte(DISCARD_CHUNKS).writeLong(discard.groupId());
-            case Message.Lease lease ->
-                out.writeByte(LEASE)
-                        .writeVarLong(lease.wallClockMillis())
-                        .writeVarInt(lease.supportedVersion())
-                        .writeVarLong(lease.digestSeqno())
-                        .writeLong(lease.digest())
-                        .writeByte((lease.needsRowIds() ? NEEDS_ROW_IDS : 0) | (lease.isStarting() ? IS_STARTING : 0));
+            case Message.Lease lease -> encodeLease(lease, out.writeByte(LEASE));
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
             case Message.Barrier _ -> out.writeByte(BARRIER);
             case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
@@ -151,6 +146,16 @@ public final class MessageCodec {
         };
     }
 
+    private static ByteWriter encodeLease(Message.Lease lease, ByteWriter out) {
+        boolean hasUptime = lease.uptimeMicros() != 0;
+        out.writeVarLong(lease.wallClockMillis()).writeVarInt(lease.supportedVersion());
+        out.writeVarLong(lease.digestSeqno()).writeLong(lease.digest());
+        out.writeByte((lease.needsRowIds() ? NEEDS_ROW_IDS : 0)
+                | (lease.isStarting() ? IS_STARTING : 0)
+                | (hasUptime ? HAS_UPTIME : 0));
+        return hasUptime ? out.writeVarLong(lease.uptimeMicros()) : out;
+    }
+
     private static Message.Lease decodeLease(ByteReader in) {
         long wallClockMillis = in.readVarLong();
         int supportedVersion = in.readVarInt();
@@ -163,7 +168,8 @@ public final class MessageCodec {
                 digestSeqno,
                 digest,
                 (flags & NEEDS_ROW_IDS) != 0,
-                (flags & IS_STARTING) != 0);
+                (flags & IS_STARTING) != 0,
+                (flags & HAS_UPTIME) != 0 ? in.readVarLong() : 0);
     }
 
     private static ByteWriter encodeCommit(Message.Commit commit, ByteWriter out) {

@@ -42,6 +42,7 @@ public final class StateMachine {
 
     // Copies for other threads.
     private volatile boolean isReplayEnabled;
+    private volatile int clusterVersion;
     private volatile int requestGeneration;
 
     /** Resumes after the store's published seqno. With isOracleEnabled it replays certified transactions too. */
@@ -55,6 +56,7 @@ public final class StateMachine {
         this.replayer = new Replayer(sqlEngine, dictionary);
         this.transactions = new TransactionProcessor(writer, record, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
+        this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
     }
 
@@ -108,6 +110,11 @@ public final class StateMachine {
         return isReplayEnabled;
     }
 
+    /** Returns the cluster version as of the last publication. Thread-safe. */
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
     /** Loads the rows that applying entry is likely to read from the store. Thread-safe, and may read the disk. */
     public void prefetch(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
@@ -153,6 +160,7 @@ public final class StateMachine {
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.publish();
         isReplayEnabled = record.isReplayEnabled;
+        clusterVersion = record.getClusterVersion();
         requestGeneration = record.requestGeneration;
     }
 

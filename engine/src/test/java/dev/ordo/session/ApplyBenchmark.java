@@ -206,6 +206,11 @@ final class ApplyBenchmark implements Cluster, Scheduler {
     }
 
     @Override
+    public boolean hasMajority() {
+        return true;
+    }
+
+    @Override
     public void reportDivergence(long seqno) {
         throw new AssertionError("a single site cannot diverge: seqno=" + seqno);
     }

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Promises P3 to P5, and request ids. */
 class ClientGuaranteesTest {
@@ -88,11 +90,104 @@ class ClientGuaranteesTest {
         cluster.connect(2, "writer").run(READ);
         writer.execute(INCREMENT);
         cluster.getSite(2).isInboundBlocked = true;
-        delaySite(1, Duration.ofMillis(2500));
-        cluster.getSite(1).submitDelayNanos = Duration.ofMillis(300).toNanos();
+        cluster.getSite(1).submitDelayNanos = Duration.ofMillis(2400).toNanos();
 
         assertThat(measure(() -> assertThat(catchError(writer::commit).code()).isEqualTo("40003")))
                 .isLessThan(BOUND);
+    }
+
+    @Test
+    void commitsWhenALateCommitFollowsOnlyExpiredLeasesOfAnAttachedSite() {
+        TestClient writerElsewhere = cluster.connect(2, "writer");
+        writerElsewhere.run(READ);
+        writer.execute(INCREMENT);
+        cluster.getSite(2).isInboundBlocked = true;
+        delaySite(1, Duration.ofMillis(2500));
+        cluster.getSite(1).submitDelayNanos = Duration.ofMillis(300).toNanos();
+
+        assertThat(measure(writer::commit)).isLessThan(BOUND);
+        assertThat(catchError(() -> writerElsewhere.run(READ)).code()).isEqualTo("57P03");
+    }
+
+    @Test
+    void waitsForTheWholeLeaseOfARenewalThatWasDeliveredLate() {
+        cluster.connect(2, "writer").run(READ);
+        delaySite(1, Duration.ofSeconds(1));
+        cluster.runFor(Duration.ofMillis(990));
+        cluster.getSite(2).setCutOff(true);
+
+        writer.run(INCREMENT);
+
+        assertThat(cluster.getSite(2).engine.isCurrent()).isFalse();
+    }
+
+    @Test
+    void confirmsCommitsThroughTheOrderWhenReportsAreLost() {
+        TestClient writerElsewhere = cluster.connect(2, "writer");
+        writerElsewhere.run(READ);
+        cluster.getSite(1).dropsPeerMessages = true;
+
+        assertThat(measure(() -> writer.run(INCREMENT))).isLessThan(Duration.ofMillis(600));
+        assertThat(writerElsewhere.run(READ)).containsExactly("1");
+    }
+
+    @Test
+    void doesNotCountAStatementsRunTimeAgainstTheCommitTimeout() {
+        cluster.connect(2, "newcomer").run(READ);
+        TestClient newcomer = cluster.connect(1, "newcomer");
+        newcomer.executeHeld(INCREMENT);
+        cluster.runFor(Duration.ofSeconds(5));
+        delaySite(1, Duration.ofMillis(500));
+
+        newcomer.commit();
+
+        assertThat(writer.run(READ)).containsExactly("1");
+    }
+
+    /** Statements arrive before the lease expires, just when it does, and after the grace period of a cut-off site. */
+    @ParameterizedTest
+    @EnumSource(ReadConsistency.class)
+    void answersEveryStatementThatArrivesDuringALongViewChange(ReadConsistency consistency) {
+        int commitCount = 0;
+        for (int arrivalMillis = 0; arrivalMillis < 2500; arrivalMillis += 70) {
+            TestClient client = cluster.connect(2);
+            client.options = withConsistency(consistency);
+            cluster.getSite(2).isWithoutSequencer = true;
+            cluster.schedule(Duration.ofMillis(2500).toNanos(), () -> cluster.getSite(2).isWithoutSequencer = false);
+            cluster.runFor(Duration.ofMillis(arrivalMillis));
+
+            assertThat(measure(() -> client.run(INCREMENT))).isLessThan(BOUND);
+            assertThat(client.run(READ)).containsExactly(String.valueOf(++commitCount));
+            assertThat(client.notices).isEmpty();
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void waitsForTheLeaseAgainAfterALateBarrier() {
+        reader.options = withConsistency(ReadConsistency.STRICT);
+        cluster.getSite(2).isInboundBlocked = true;
+        CompletableFuture<Void> ready = reader.getTransaction().awaitReady();
+        cluster.runFor(Duration.ofMillis(10));
+        cluster.getSite(2).isOutboundBlocked = true;
+        delaySite(2, Duration.ofMillis(1700));
+        cluster.schedule(Duration.ofMillis(1800).toNanos(), () -> cluster.getSite(2).isOutboundBlocked = false);
+
+        cluster.await(ready);
+
+        assertThat(cluster.getSite(2).engine.isCurrent()).isTrue();
+    }
+
+    @Test
+    void refusesAtOnceWhenTheGracePeriodIsOver() {
+        cluster.getSite(2).setCutOff(true);
+        cluster.getSite(3).isWithoutSequencer = true;
+        cluster.runFor(Duration.ofMillis(2500));
+        assertThat(measure(() -> catchError(() -> reader.run(READ)))).isZero();
+
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(measure(() -> catchError(() -> cluster.connect(3).run(READ))))
+                .isZero();
     }
 
     @Test

@@ -148,6 +148,12 @@ final class VirtualCluster {
         /** While true, the site's payloads wait for resubmission. */
         boolean isOutboundBlocked;
 
+        /** While true, the site reaches a majority but no sequencer: it delivers nothing, and its payloads wait. */
+        boolean isWithoutSequencer;
+
+        /** While true, other sites' progress reports do not reach the site, as when only a relay connects them. */
+        boolean dropsPeerMessages;
+
         /** The time that the apply thread takes for each message. */
         long applyNanosPerMessage;
 
@@ -210,6 +216,9 @@ final class VirtualCluster {
                 return;
             }
             VirtualCluster.this.schedule(1_000_000, () -> pollOrder(polledEngine));
+            if (isWithoutSequencer) {
+                return;
+            }
             while (!isOutboundBlocked && !blockedPayloads.isEmpty()) {
                 sendToSequencer(blockedPayloads.remove());
             }
@@ -253,7 +262,7 @@ final class VirtualCluster {
 
         @Override
         public void submit(byte[] payload) {
-            if (isOutboundBlocked || !blockedPayloads.isEmpty()) {
+            if (isOutboundBlocked || isWithoutSequencer || !blockedPayloads.isEmpty()) {
                 blockedPayloads.add(payload);
             } else {
                 sendToSequencer(payload);
@@ -267,7 +276,7 @@ final class VirtualCluster {
 
         @Override
         public void sendToPeer(int siteId, byte[] message) {
-            if (!isOutboundBlocked && !getSite(siteId).isInboundBlocked) {
+            if (!isOutboundBlocked && !getSite(siteId).isInboundBlocked && !getSite(siteId).dropsPeerMessages) {
                 VirtualCluster.this.schedule(
                         LINK_DELAY_NANOS, () -> getSite(siteId).engine.handlePeerMessage(id, message));
             }
@@ -278,6 +287,11 @@ final class VirtualCluster {
             return sites.stream()
                     .map(site -> new Cluster.Site(site.id, "site-" + site.id, "active", site.id == 1))
                     .toList();
+        }
+
+        @Override
+        public boolean hasMajority() {
+            return !isInboundBlocked && !isOutboundBlocked;
         }
 
         @Override

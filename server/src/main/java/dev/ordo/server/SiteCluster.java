@@ -93,6 +93,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public boolean hasMajority() {
+        return protocolThread.getStatus().hasMajority();
+    }
+
+    @Override
     public void reportDivergence(long seqno) {
         divergenceHandler.accept(seqno);
     }

@@ -110,6 +110,11 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     }
 
     @Override
+    public boolean hasMajority() {
+        return process.getStatus().hasMajority();
+    }
+
+    @Override
     public void reportDivergence(long seqno) {
         throw new AssertionError("StateAgreement: siteId=%d, seqno=%d".formatted(process.site.id, seqno));
     }

@@ -121,6 +121,8 @@ final class PayloadApplication implements Application {
                 if (pending != null) {
                     long latencyNanos = loop.getNowNanos() - pending.submittedNanos();
                     commits.add(new Commit(process.site.id, pending.submittedNanos(), latencyNanos));
+                    cluster.answerListener.accept(
+                            new Answer(process.site.id, pending.submittedNanos(), loop.getNowNanos(), ""));
                     pending.onSuccess().run();
                 }
             }

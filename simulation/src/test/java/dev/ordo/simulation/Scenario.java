@@ -39,6 +39,10 @@ final class Scenario {
                 loop, options, created -> new PayloadApplication(created, intervalNanos, maxPayloadBytes));
         network = cluster.network;
         application = (PayloadApplication) cluster.application;
+        setRailDelays(network);
+    }
+
+    static void setRailDelays(SimulatedNetwork network) {
         network.jitterNanos = MILLISECOND / 2;
         for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {
             for (int secondId = 1; secondId < firstId; secondId++) {

@@ -6,6 +6,7 @@ import dev.ordo.broadcast.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -18,6 +19,8 @@ final class SimulatedCluster {
     final OrderChecker checker;
 
     int stateTransferCount;
+    /** Is told of each answer that a client of the application receives. */
+    Consumer<Answer> answerListener = _ -> {};
 
     private final TreeMap<Integer, SimulatedSite> sites = new TreeMap<>();
 

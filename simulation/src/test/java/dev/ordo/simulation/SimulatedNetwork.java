@@ -50,9 +50,13 @@ final class SimulatedNetwork {
         cutOneWay(secondId, firstId);
     }
 
+    void restoreOneWay(int sourceId, int destinationId) {
+        Arrays.fill(isCut[sourceId][destinationId], false);
+    }
+
     void restore(int firstId, int secondId) {
-        Arrays.fill(isCut[firstId][secondId], false);
-        Arrays.fill(isCut[secondId][firstId], false);
+        restoreOneWay(firstId, secondId);
+        restoreOneWay(secondId, firstId);
     }
 
     void isolate(int siteId) {

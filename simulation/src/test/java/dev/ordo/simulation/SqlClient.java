@@ -237,6 +237,7 @@ final class SqlClient {
                 return;
             }
             transaction.markResultsReceived();
+            reportAnswer("");
             attempt.receivedResults.add(results.getLast());
             runStep(loop.drawDuration(MILLISECOND / 10, 100 * MILLISECOND), () -> {
                 answeredNanos = loop.getNowNanos();
@@ -261,11 +262,13 @@ final class SqlClient {
                 checker.checkAcknowledged(attempt, seqno, results);
                 ownCommitSeqno = Math.max(ownCommitSeqno, seqno);
             }
+            reportAnswer("");
             end(End.COMMITTED);
         }
 
         private void handleError(SqlException error) {
             loop.trace("error", attempt.requestId, attempt.siteId, error.code());
+            reportAnswer(error.code());
             switch (error.code()) {
                 case "40003" -> end(End.UNKNOWN);
                 case "OD001" -> {
@@ -283,6 +286,10 @@ final class SqlClient {
                     abort(error.code().equals("25006") || error.code().equals("57P03") ? End.CUT_OFF : End.ABORTED);
                 }
             }
+        }
+
+        private void reportAnswer(String sqlState) {
+            cluster.answerListener.accept(new Answer(process.site.id, answeredNanos, loop.getNowNanos(), sqlState));
         }
 
         private void createTable() {
