@@ -1,19 +1,15 @@
 package dev.ordo.bench;
 
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Poisson arrivals, independent of the answers. Each free connection takes the next arrival and waits for its time,
- * which equals a FIFO queue in front of the connections without a handoff between threads.
- */
+/** Poisson arrivals, independent of the answers. */
 final class ArrivalSchedule {
     static final long END = Long.MAX_VALUE;
 
     private final double peakRate;
     private final RunSettings.Burst burst;
     private final RunSettings settings;
-    private final AtomicLong lastArrivalNanos = new AtomicLong();
+    private long arrivalNanos;
 
     ArrivalSchedule(double rate, RunSettings.Burst burst, RunSettings settings) {
         this.peakRate = rate * Math.max(1, burst.factor());
@@ -26,7 +22,7 @@ final class ArrivalSchedule {
         var random = ThreadLocalRandom.current();
         // Thinning: draws at the peak rate, and keeps each arrival with the probability of the current rate.
         while (true) {
-            long arrivalNanos = lastArrivalNanos.addAndGet(Math.round(random.nextExponential() / peakRate * 1e9));
+            arrivalNanos += Math.round(random.nextExponential() / peakRate * 1e9);
             double elapsedSeconds = arrivalNanos / 1e9;
             if (elapsedSeconds >= settings.warmUpSeconds() + settings.durationSeconds()) {
                 return END;

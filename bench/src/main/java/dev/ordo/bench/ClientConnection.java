@@ -6,23 +6,30 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One JDBC connection with its prepared statements. After {@link #close}, only a new attempt reopens it. */
+/** One JDBC connection with its prepared statements. Only one virtual thread of its event loop may use it. */
 final class ClientConnection {
-    private final SiteClient client;
+    private final Connector connector;
+    private final EventLoop loop;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
-    private volatile @Nullable Connection connection;
+    private @Nullable Connection connection;
     private boolean isCommitSent;
 
-    ClientConnection(SiteClient client) {
-        this.client = client;
+    ClientConnection(Connector connector, EventLoop loop) {
+        this.connector = connector;
+        this.loop = loop;
+    }
+
+    boolean isOpen() {
+        return connection != null;
     }
 
     Connection open() throws SQLException {
         Connection current = connection;
         if (current == null) {
-            current = client.endpoint.connect(client.applicationName);
+            current = connector.connect(loop);
             statements.clear();
             connection = current;
         }
@@ -66,7 +73,6 @@ final class ClientConnection {
         }
     }
 
-    /** May be called from any thread, and makes a blocked call fail. */
     void close() {
         Connection current = connection;
         connection = null;
@@ -79,12 +85,8 @@ final class ClientConnection {
         }
     }
 
-    private Connection getOpenConnection() throws SQLException {
-        Connection current = connection;
-        if (current == null) {
-            throw new SQLException("the run ended inside the transaction", "08003");
-        }
-        return current;
+    private Connection getOpenConnection() {
+        return Objects.requireNonNull(connection, "no attempt has started");
     }
 
     private PreparedStatement bind(String sql, Object[] parameters) throws SQLException {

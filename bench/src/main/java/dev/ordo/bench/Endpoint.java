@@ -3,6 +3,7 @@ package dev.ordo.bench;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 
@@ -14,7 +15,12 @@ public record Endpoint(String url, String user, String password) {
     }
 
     public Connection connect(String applicationName) throws SQLException {
+        return connect(applicationName, Map.of());
+    }
+
+    Connection connect(String applicationName, Map<String, String> driverProperties) throws SQLException {
         var properties = new Properties();
+        properties.putAll(driverProperties);
         properties.setProperty("user", user);
         properties.setProperty("password", password);
         if (isPostgresProtocol()) {
@@ -24,6 +30,11 @@ public record Endpoint(String url, String user, String password) {
             properties.setProperty("useServerPrepStmts", "true");
         }
         return DriverManager.getConnection(url, properties);
+    }
+
+    /** Whether the URL names several hosts, so that a new connection may reach another site. */
+    boolean hasFallbackHosts() {
+        return toString().contains(",");
     }
 
     /** False for MariaDB and MySQL. */

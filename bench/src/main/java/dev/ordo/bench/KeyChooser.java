@@ -8,6 +8,8 @@ final class KeyChooser {
     private static final double ZIPF_EXPONENT = 0.99;
     /** New bookings spread over this many times the preloaded customers, who thus keep about 3 bookings each. */
     private static final int CUSTOMER_GROWTH_FACTOR = 64;
+    /** Larger than any count of seats, and thus coprime with it. */
+    private static final long PERMUTATION_PRIME = 2_654_435_761L;
 
     record Seat(int tripId, int seatNo) {
         long toKey() {
@@ -15,13 +17,15 @@ final class KeyChooser {
         }
     }
 
-    private final DataSet dataSet;
+    final DataSet dataSet;
     private final boolean isUniform;
+    private final int firstTripId;
     private final double[] cumulativeWeights;
 
     KeyChooser(DataSet dataSet, Workload workload, int hotRowCount) {
         this.dataSet = dataSet;
         this.isUniform = workload == Workload.UNIFORM;
+        this.firstTripId = isUniform ? 1 : DataSet.DEPARTING_TRIP_COUNT + 1;
         this.cumulativeWeights = new double[hotRowCount];
         Arrays.setAll(cumulativeWeights, index -> Math.pow(index + 1, -ZIPF_EXPONENT));
         Arrays.parallelPrefix(cumulativeWeights, Double::sum);
@@ -37,8 +41,16 @@ final class KeyChooser {
     }
 
     Seat drawSeatToSell() {
-        int firstTripId = isUniform ? 1 : DataSet.DEPARTING_TRIP_COUNT + 1;
         return new Seat(drawBetween(firstTripId, dataSet.tripCount()), drawBetween(1, DataSet.SEATS_PER_TRIP));
+    }
+
+    /** Returns the seat at {@code index} of a permutation of the seats that are for sale. It repeats after the last. */
+    Seat getSeatToSell(long index) {
+        long seatCount = (dataSet.tripCount() - firstTripId + 1L) * DataSet.SEATS_PER_TRIP;
+        long seatIndex = index % seatCount * PERMUTATION_PRIME % seatCount;
+        return new Seat(
+                firstTripId + (int) (seatIndex / DataSet.SEATS_PER_TRIP),
+                1 + (int) (seatIndex % DataSet.SEATS_PER_TRIP));
     }
 
     Seat drawSeatToHold() {

@@ -1,19 +1,24 @@
 package dev.ordo.bench;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.bench.RunSettings.Burst;
+import java.io.IOException;
 import java.io.PrintStream;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
-/** Opens the connections of one run, drives its workers, and reports progress each second. */
+/** Spreads the connections and arrivals of one run over event loops, and reports progress each second. */
 public final class LoadGenerator {
     /** The first-free workload adds one sale from the train for each 20 other updates. */
     private static final double FIRST_FREE_SHARE = 0.05;
@@ -22,15 +27,22 @@ public final class LoadGenerator {
 
     private static final double READ_POOL_SECONDS = 0.005;
     private static final int SPARE_CONNECTION_COUNT = 8;
-    /** More threads would starve the JIT compiler while they derive SCRAM keys in the interpreter. */
-    private static final int CONNECT_THREAD_COUNT = 8;
+    private static final double ROUND_TRIPS_PER_UPDATE = 2.4;
+    /** Keeps an event loop about half busy. */
+    private static final double ROUND_TRIP_RATE_PER_LOOP = 20_000;
+    /** Without a start time, the run starts after this long even if connections are still being opened. */
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
 
-    private static final long THREAD_STACK_BYTES = 256 * 1024;
+    private static final Duration ABORT_TIMEOUT = Duration.ofMillis(300);
 
     private final RunSettings settings;
     private final PrintStream progress;
     private final List<SiteClient> clients = new ArrayList<>();
-    private final List<Worker> workers = new ArrayList<>();
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final Map<WorkerPool, EventLoop> loopByPool = new LinkedHashMap<>();
+    private final List<Thread> workerThreads = new ArrayList<>();
+
+    private final CountDownLatch abortRequest = new CountDownLatch(1);
 
     private volatile boolean isStopRequested;
 
@@ -40,36 +52,27 @@ public final class LoadGenerator {
     }
 
     /** Runs the workload once. {@code secondListener} hears each second's start; the warm-up's are negative. */
-    public RunResult run(IntConsumer secondListener) throws SQLException, InterruptedException {
-        var run = new Run(settings, readDataSet());
-        createWorkers(run);
-        var threads = new ArrayList<Thread>();
+    public RunResult run(IntConsumer secondListener) throws SQLException, IOException, InterruptedException {
+        CompletableFuture<DataSet> dataSet = DataSetReader.startReading(settings);
+        var run = new Run(settings, dataSet);
+        double coreCount;
         try {
-            Parallel.callAll(
-                    CONNECT_THREAD_COUNT,
-                    workers.stream()
-                            .<Callable<Connection>>map(worker -> worker.connection::open)
-                            .toList());
-            progress.printf("%s: %d connections to %d sites%n", settings.workload(), workers.size(), clients.size());
-            startClock(run);
-            for (Worker worker : workers) {
-                threads.add(Thread.ofPlatform()
-                        .daemon()
-                        .stackSize(THREAD_STACK_BYTES)
-                        .start(worker));
-            }
-            reportProgress(run, secondListener);
-            long deadlineNanos = run.getElapsedNanos() + Worker.DEADLINE_NANOS;
-            for (Thread thread : threads) {
-                thread.join(Duration.ofNanos(deadlineNanos - run.getElapsedNanos()));
-            }
+            startEventLoops();
+            startWorkers(run);
+            startClock(run, dataSet);
+            loopByPool.forEach((pool, loop) -> loop.addTimer(pool));
+            coreCount = reportProgress(run, dataSet, secondListener);
+            waitForAnswers(run);
         } finally {
-            workers.forEach(worker -> worker.connection.close());
+            dataSet.cancel(false);
+            workerThreads.forEach(Thread::interrupt);
+            workerThreads.forEach(Uninterruptibles::joinUninterruptibly);
+            loops.forEach(EventLoop::close);
         }
-        for (Thread thread : threads) {
-            thread.join();
-        }
-        return run.createResult(clients);
+        loopByPool.keySet().forEach(pool -> pool.failArrivalsBefore(ArrivalSchedule.END));
+        return run.createResult(
+                clients,
+                new GeneratorUsage(coreCount, loops.size(), workerThreads.size(), run.lateness, run.queuedCount.sum()));
     }
 
     /** Makes {@link #run} end its measured period within 2 s, and return its result. Any thread may call it. */
@@ -77,63 +80,66 @@ public final class LoadGenerator {
         isStopRequested = true;
     }
 
-    private DataSet readDataSet() throws SQLException {
-        try (var connection = settings.endpoints().getFirst().connect("bench-setup")) {
-            DataSet dataSet = DataSet.read(connection);
-            if (settings.workload() == Workload.FIRST_FREE
-                    && (settings.train() < 1 || settings.train() > dataSet.trainCount())) {
-                throw new SQLException("train=%d does not exist; load the data with `--trains %d`"
-                        .formatted(settings.train(), Math.max(1, settings.train())));
+    /** Makes {@link #run} return its result within 1 s. Unanswered updates get an unknown outcome. */
+    public void abort() {
+        abortRequest.countDown();
+    }
+
+    private void waitForAnswers(Run run) throws InterruptedException {
+        long deadlineNanos = run.getElapsedNanos() + Worker.DEADLINE_NANOS;
+        while (run.getElapsedNanos() < deadlineNanos && workerThreads.stream().anyMatch(Thread::isAlive)) {
+            if (abortRequest.getCount() == 0) {
+                deadlineNanos = Math.min(deadlineNanos, run.getElapsedNanos() + ABORT_TIMEOUT.toNanos());
             }
-            return dataSet;
+            Thread.sleep(10);
         }
     }
 
-    private void createWorkers(Run run) {
+    private void startEventLoops() throws IOException {
+        double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
+        double roundTripRate = (updateRate * ROUND_TRIPS_PER_UPDATE + settings.readRate())
+                * settings.endpoints().size()
+                / settings.siteCount();
+        int loopCount = Math.clamp(
+                (long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP),
+                1,
+                Runtime.getRuntime().availableProcessors());
+        for (int index = 0; index < loopCount; index++) {
+            loops.add(new EventLoop("generator-" + index));
+        }
+    }
+
+    private void startWorkers(Run run) {
         var sharedBookingId = new AtomicLong();
+        Workload workload = settings.workload();
+        Burst burst = settings.burst();
         double updateRate = settings.updateRate() / settings.siteCount();
+        double separateSaleRate = updateRate * workload.getSeparateSalePercent() / 100;
+        double firstFreeRate = workload == Workload.FIRST_FREE ? updateRate * FIRST_FREE_SHARE : 0;
         double readRate = settings.readRate() / settings.siteCount();
+        int updateConnectionCount = settings.updateConnectionCount() > 0
+                ? settings.updateConnectionCount()
+                : sizePool(updateRate * Math.max(1, burst.factor()), UPDATE_POOL_SECONDS);
+        int readConnectionCount = settings.variation().readConnectionCount() > 0
+                ? settings.variation().readConnectionCount()
+                : sizePool(readRate, READ_POOL_SECONDS);
         for (Endpoint endpoint : settings.endpoints()) {
             int site = settings.firstSite() + clients.size();
             var client = settings.isSingleClient()
-                    ? new SiteClient(site, endpoint, "bench", sharedBookingId)
-                    : new SiteClient(site, endpoint, "bench-" + site, new AtomicLong());
+                    ? new SiteClient(site, new Connector(endpoint, "bench"), sharedBookingId)
+                    : new SiteClient(site, new Connector(endpoint, "bench-" + site), new AtomicLong());
             clients.add(client);
-            int updateConnectionCount = settings.updateConnectionCount() > 0
-                    ? settings.updateConnectionCount()
-                    : sizePool(updateRate * Math.max(1, settings.burst().factor()), UPDATE_POOL_SECONDS);
-            double separateSaleRate = updateRate * settings.workload().getSeparateSalePercent() / 100;
-            addPool(
+            startPools(run, client, readRate, Burst.NONE, readConnectionCount, Workload::drawReadType);
+            startPools(run, client, separateSaleRate, burst, updateConnectionCount, _ -> RequestType.SELL_INVENTORY);
+            startPools(
+                    run, client, updateRate - separateSaleRate, burst, updateConnectionCount, workload::drawUpdateType);
+            startPools(
                     run,
                     client,
-                    separateSaleRate,
-                    settings.burst(),
-                    updateConnectionCount,
-                    () -> new UpdateRequests(run, client)::createInventorySale);
-            addPool(
-                    run,
-                    client,
-                    updateRate - separateSaleRate,
-                    settings.burst(),
-                    updateConnectionCount,
-                    () -> new UpdateRequests(run, client)::createRequest);
-            addPool(
-                    run,
-                    client,
-                    readRate,
+                    firstFreeRate,
                     Burst.NONE,
-                    sizePool(readRate, READ_POOL_SECONDS),
-                    () -> new ReadRequests(run, client)::createRequest);
-            if (settings.workload() == Workload.FIRST_FREE) {
-                double saleRate = updateRate * FIRST_FREE_SHARE;
-                addPool(
-                        run,
-                        client,
-                        saleRate,
-                        Burst.NONE,
-                        sizePool(saleRate, 2 * UPDATE_POOL_SECONDS),
-                        () -> new UpdateRequests(run, client)::createFirstFreeSale);
-            }
+                    sizePool(firstFreeRate, 2 * UPDATE_POOL_SECONDS),
+                    _ -> RequestType.SELL_FIRST_FREE);
         }
     }
 
@@ -141,46 +147,90 @@ public final class LoadGenerator {
         return (int) (rate * latencySeconds) + SPARE_CONNECTION_COUNT;
     }
 
-    private void addPool(
+    /** Splits the rate and the connections among the loops. The sum of their Poisson arrivals is again Poisson. */
+    private void startPools(
             Run run,
             SiteClient client,
             double rate,
             Burst burst,
             int connectionCount,
-            Supplier<Supplier<Request>> requestSources) {
-        if (rate == 0) {
-            return;
-        }
-        var schedule = new ArrivalSchedule(rate, burst, settings);
-        for (int index = 0; index < connectionCount; index++) {
-            workers.add(new Worker(run, client, schedule, requestSources.get()));
+            Function<RandomGenerator, RequestType> mix) {
+        int poolCount = rate == 0 ? 0 : Math.clamp(connectionCount / SPARE_CONNECTION_COUNT, 1, loops.size());
+        for (int poolIndex = 0; poolIndex < poolCount; poolIndex++) {
+            EventLoop loop = loops.get(loopByPool.size() % loops.size());
+            var pool = new WorkerPool(run, client, new ArrivalSchedule(rate / poolCount, burst, settings), mix);
+            loopByPool.put(pool, loop);
+            for (int index = poolIndex; index < connectionCount; index += poolCount) {
+                run.connectingWorkerCount.incrementAndGet();
+                workerThreads.add(loop.startThread(new Worker(run, pool, loop)));
+            }
         }
     }
 
-    private void startClock(Run run) {
-        long threadStartMillis = 100L + workers.size() / 5;
-        long delayMillis = settings.startEpochMillis() == 0
-                ? threadStartMillis
-                : settings.startEpochMillis() - System.currentTimeMillis();
-        // A late start only queues the first arrivals of the warm-up.
-        if (-delayMillis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds()) / 4) {
-            throw new IllegalStateException(
-                    "the start time passed %d ms before all connections were open".formatted(-delayMillis));
+    /** A start time holds even if connections are missing: their arrivals queue, and fail at their deadline. */
+    private void startClock(Run run, CompletableFuture<DataSet> dataSet) throws SQLException, InterruptedException {
+        boolean hasStartTime = settings.startEpochMillis() != 0;
+        long deadlineMillis =
+                hasStartTime ? settings.startEpochMillis() : System.currentTimeMillis() + CONNECT_TIMEOUT.toMillis();
+        while ((run.connectingWorkerCount.get() > 0 || !dataSet.isDone())
+                && System.currentTimeMillis() < deadlineMillis
+                && !abortRequest.await(10, TimeUnit.MILLISECONDS)) {
+            checkDataSet(dataSet);
         }
+        checkDataSet(dataSet);
+        long delayMillis = hasStartTime ? deadlineMillis - System.currentTimeMillis() : 0;
+        if (-delayMillis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds() + settings.durationSeconds())) {
+            throw new IllegalArgumentException(
+                    "the start time is %d s ago, so the run is over".formatted(-delayMillis / 1000));
+        }
+        progress.printf(
+                "%s: %d connections to %d sites, %d still opening; second 0 is at epoch %.3f%n",
+                settings.workload(),
+                workerThreads.size(),
+                clients.size(),
+                run.connectingWorkerCount.get(),
+                (System.currentTimeMillis() + delayMillis) / 1000.0 + settings.warmUpSeconds());
         run.startClockAfter(delayMillis);
     }
 
-    /** Each line covers the arrivals of the second before the last, so that nearly all have their answer. */
-    private void reportProgress(Run run, IntConsumer secondListener) {
+    private static void checkDataSet(CompletableFuture<DataSet> dataSet) throws SQLException {
+        if (dataSet.isCompletedExceptionally()) {
+            Throwable cause = dataSet.exceptionNow();
+            throw cause instanceof SQLException exception ? exception : new SQLException(cause);
+        }
+    }
+
+    /**
+     * Prints a line each second for the arrivals of the second before the last, so that nearly all have their answer.
+     * Returns the cores that this process used in the measured period.
+     */
+    private double reportProgress(Run run, CompletableFuture<DataSet> dataSet, IntConsumer secondListener)
+            throws SQLException, InterruptedException {
+        Duration startCpuTime = getProcessCpuTime();
         for (int second = -settings.warmUpSeconds(); second <= run.getEndSecond(); second++) {
-            run.waitUntil(TimeUnit.SECONDS.toNanos(settings.warmUpSeconds() + second));
+            long delayNanos = TimeUnit.SECONDS.toNanos(second) - run.toMeasuredNanos(run.getElapsedNanos());
+            if (abortRequest.await(delayNanos, TimeUnit.NANOSECONDS)) {
+                run.endNow();
+                break;
+            }
+            if (second == 0) {
+                startCpuTime = getProcessCpuTime();
+            }
+            checkDataSet(dataSet);
             secondListener.accept(second);
             if (isStopRequested) {
-                run.endEarly();
+                run.endAfterCurrentSecond();
             }
-            if (second - 2 >= -settings.warmUpSeconds()) {
-                progress.println(Report.formatSecond(second - 2, run.getUpdatesOfSecond(second - 2)));
+            int reportedSecond = second - 2;
+            if (reportedSecond >= -settings.warmUpSeconds()) {
+                progress.println(Report.formatSecond(
+                        reportedSecond, run.getUpdatesOfSecond(reportedSecond), run.getReadsOfSecond(reportedSecond)));
             }
         }
+        return getProcessCpuTime().minus(startCpuTime).toMillis() / 1000.0 / run.getEndSecond();
+    }
+
+    private static Duration getProcessCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 }

@@ -20,15 +20,14 @@ final class ReadRequests {
         this.client = client;
     }
 
-    Request createRequest() {
-        RequestType type = Workload.drawReadType(ThreadLocalRandom.current());
+    Request createRequest(RequestType type) {
         return new Request(type, true, connection -> execute(type, connection), _ -> {}, () -> {});
     }
 
     private boolean execute(RequestType type, ClientConnection connection) throws SQLException {
         switch (type) {
             case GET_SEAT -> {
-                var seat = run.keys.drawSeatToRead();
+                var seat = run.getKeys().drawSeatToRead();
                 checkRowCount(
                         type,
                         1,
@@ -41,11 +40,11 @@ final class ReadRequests {
                         1,
                         connection.query(
                                 "SELECT capacity - sold FROM seat_inventory WHERE inventory_id = ?",
-                                run.keys.drawInventoryId()));
+                                run.getKeys().drawInventoryId()));
             case LIST_BOOKINGS ->
                 countRows(connection.query(
                         "SELECT booking_id, trip_id, seat_no, price_cents, details, created_at FROM bookings WHERE customer_id = ?",
-                        run.keys.drawPreloadedCustomerId()));
+                        run.getKeys().drawPreloadedCustomerId()));
             case GET_SEAT_MAP -> {
                 int firstSeatNo = KeyChooser.drawBetween(1, DataSet.SEATS_PER_TRIP - SEAT_MAP_SIZE + 1);
                 checkRowCount(
@@ -53,7 +52,7 @@ final class ReadRequests {
                         SEAT_MAP_SIZE,
                         connection.query(
                                 "SELECT seat_no, booking_id, held_until_ms FROM seats WHERE trip_id = ? AND seat_no BETWEEN ? AND ? ORDER BY seat_no",
-                                run.keys.drawTripId(),
+                                run.getKeys().drawTripId(),
                                 firstSeatNo,
                                 firstSeatNo + SEAT_MAP_SIZE - 1));
             }

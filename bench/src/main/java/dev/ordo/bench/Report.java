@@ -20,6 +20,9 @@ public final class Report {
     private final Map<RequestType, Statistics> byType = new EnumMap<>(RequestType.class);
     private final Map<Integer, Statistics> updatesBySite = new TreeMap<>();
     private final Map<Integer, Statistics> updatesBySecond = new TreeMap<>();
+    private final Map<Integer, Statistics> readsBySecond = new TreeMap<>();
+    private final Map<Integer, Statistics> readsBySite = new TreeMap<>();
+    private final Map<Integer, GeneratorUsage> usageByFirstSite = new TreeMap<>();
     private final Map<String, Long> problemCounts = new TreeMap<>();
     private final Map<Integer, Long> longestStallMillisBySite = new TreeMap<>();
 
@@ -33,9 +36,12 @@ public final class Report {
             result.statisticsBySite()
                     .forEach((site, types) -> types.forEach((type, statistics) -> add(site, type, statistics)));
             result.updatesBySecond()
-                    .forEach((second, statistics) -> updatesBySecond
-                            .computeIfAbsent(second, _ -> Statistics.createCompact())
-                            .add(statistics));
+                    .forEach((second, statistics) ->
+                            getSecond(updatesBySecond, second).add(statistics));
+            result.readsBySecond()
+                    .forEach((second, statistics) ->
+                            getSecond(readsBySecond, second).add(statistics));
+            usageByFirstSite.putAll(result.usageByFirstSite());
             result.errorCounts().forEach((message, count) -> problemCounts.merge("error " + message, count, Long::sum));
             result.anomalyCounts()
                     .forEach((message, count) -> problemCounts.merge("ANOMALY " + message, count, Long::sum));
@@ -68,6 +74,8 @@ public final class Report {
         printRow(output, "all reads", reads);
         byType.forEach((type, statistics) -> printRow(output, "  " + type.getLabel(), statistics));
         updatesBySite.forEach((site, statistics) -> printRow(output, "  site " + site + " updates", statistics));
+        readsBySite.forEach((site, statistics) -> printRow(output, "  site " + site + " reads", statistics));
+        usageByFirstSite.forEach((site, usage) -> output.printf("generator at site %d: %s%n", site, usage.format()));
         if (updates.getRequestCount() > 0) {
             boolean isWithinCapacity = byType.entrySet().stream()
                     .allMatch(entry -> !entry.getKey().isUpdate() || isWithinCapacity(entry.getValue()));
@@ -80,15 +88,20 @@ public final class Report {
         problemCounts.forEach((message, count) -> output.printf("%8d x %s%n", count, message));
     }
 
-    /** Prints the updates of each second of arrival. */
+    /** Prints the requests of each second of arrival. */
     public void printTimeline(PrintStream output) {
-        updatesBySecond.forEach((second, statistics) -> output.println(formatSecond(second, statistics)));
+        updatesBySecond.forEach((second, statistics) ->
+                output.println(formatSecond(second, statistics, getSecond(readsBySecond, second))));
     }
 
-    static String formatSecond(int second, Statistics statistics) {
+    private static Statistics getSecond(Map<Integer, Statistics> timeline, int second) {
+        return timeline.computeIfAbsent(second, _ -> Statistics.createCompact());
+    }
+
+    static String formatSecond(int second, Statistics statistics, Statistics reads) {
         return String.format(
                 Locale.ROOT,
-                "%s %4d s  commits %6d  refusals %5d  aborts %5d  failures %5d  p50 %6s ms  p99 %6s ms",
+                "%s %4d s  commits %6d  refusals %5d  aborts %5d  failures %5d  p50 %6s ms  p99 %6s ms  reads %6d  p99 %6s ms",
                 second < 0 ? "warm-up" : "measure",
                 second,
                 statistics.getCount(Counter.COMMIT),
@@ -96,7 +109,9 @@ public final class Report {
                 statistics.getCount(Counter.ABORT),
                 statistics.getCount(Counter.FAILURE),
                 formatLatency(statistics, 50),
-                formatLatency(statistics, 99));
+                formatLatency(statistics, 99),
+                reads.getCount(Counter.COMMIT),
+                formatLatency(reads, 99));
     }
 
     private void add(int site, RequestType type, Statistics statistics) {
@@ -106,6 +121,7 @@ public final class Report {
             updatesBySite.computeIfAbsent(site, _ -> new Statistics()).add(statistics);
         } else {
             reads.add(statistics);
+            readsBySite.computeIfAbsent(site, _ -> new Statistics()).add(statistics);
         }
     }
 

@@ -4,9 +4,13 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -15,23 +19,39 @@ final class Run {
     private static final int MAX_DISTINCT_ERROR_COUNT = 100;
 
     final RunSettings settings;
-    final DataSet dataSet;
-    final KeyChooser keys;
     final Ledger acknowledged = new Ledger();
     final Ledger unknown = new Ledger();
+    /** The workers whose first connection attempt has not ended. */
+    final AtomicInteger connectingWorkerCount = new AtomicInteger();
+    /** How long after its scheduled time each arrival of the measured period was noticed. */
+    final Statistics lateness = Statistics.createCompact();
+    /** The arrivals of the measured period that found no idle connection. */
+    final LongAdder queuedCount = new LongAdder();
 
     private final ConcurrentSkipListMap<Integer, Statistics> updatesBySecond = new ConcurrentSkipListMap<>();
+    private final ConcurrentSkipListMap<Integer, Statistics> readsBySecond = new ConcurrentSkipListMap<>();
+    private final CompletableFuture<KeyChooser> keys;
     private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
     private final Map<String, Long> anomalyCounts = new ConcurrentHashMap<>();
     private volatile long startNanos;
-    /** Arrivals from this second of the measured period on are dropped. It only falls. */
-    private volatile int endSecond;
+    /** Arrivals from this time of the measured period on are dropped. It only decreases. */
+    private volatile long measuredEndNanos;
 
-    Run(RunSettings settings, DataSet dataSet) {
+    Run(RunSettings settings, CompletableFuture<DataSet> dataSet) {
         this.settings = settings;
-        this.dataSet = dataSet;
-        this.endSecond = settings.durationSeconds();
-        this.keys = new KeyChooser(dataSet, settings.workload(), settings.hotRowCount());
+        this.measuredEndNanos = TimeUnit.SECONDS.toNanos(settings.durationSeconds());
+        this.keys = dataSet.thenApply(size -> new KeyChooser(size, settings.workload(), settings.hotRowCount()));
+    }
+
+    /** Returns when {@link #getKeys} is available, or when the thread is interrupted. */
+    void waitForDataSet() {
+        while (keys.state() != Future.State.SUCCESS && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        }
+    }
+
+    KeyChooser getKeys() {
+        return keys.resultNow();
     }
 
     void startClockAfter(long delayMillis) {
@@ -39,16 +59,21 @@ final class Run {
     }
 
     /** Ends the measured period with its current second. */
-    synchronized void endEarly() {
-        endSecond = Math.clamp(TimeUnit.NANOSECONDS.toSeconds(toMeasuredNanos(getElapsedNanos())) + 1, 1, endSecond);
+    void endAfterCurrentSecond() {
+        long endSecond = Math.max(1, TimeUnit.NANOSECONDS.toSeconds(toMeasuredNanos(getElapsedNanos())) + 1);
+        measuredEndNanos = Math.min(measuredEndNanos, TimeUnit.SECONDS.toNanos(endSecond));
+    }
+
+    void endNow() {
+        measuredEndNanos = Math.min(measuredEndNanos, toMeasuredNanos(getElapsedNanos()));
     }
 
     int getEndSecond() {
-        return endSecond;
+        return (int) Math.max(1, Math.ceilDiv(measuredEndNanos, 1_000_000_000L));
     }
 
     boolean isBeforeEnd(long elapsedNanos) {
-        return toMeasuredNanos(elapsedNanos) < TimeUnit.SECONDS.toNanos(endSecond);
+        return toMeasuredNanos(elapsedNanos) < measuredEndNanos;
     }
 
     long getElapsedNanos() {
@@ -59,9 +84,11 @@ final class Run {
         return elapsedNanos - TimeUnit.SECONDS.toNanos(settings.warmUpSeconds());
     }
 
+    /** Returns early if the thread is interrupted. */
     void waitUntil(long elapsedNanos) {
         long remainingNanos;
-        while ((remainingNanos = elapsedNanos - getElapsedNanos()) > 0) {
+        while ((remainingNanos = elapsedNanos - getElapsedNanos()) > 0
+                && !Thread.currentThread().isInterrupted()) {
             LockSupport.parkNanos(remainingNanos);
         }
     }
@@ -72,13 +99,15 @@ final class Run {
         if (second >= 0) {
             change.accept(client.statistics.get(type));
         }
-        if (type.isUpdate()) {
-            change.accept(getUpdatesOfSecond(second));
-        }
+        change.accept(type.isUpdate() ? getUpdatesOfSecond(second) : getReadsOfSecond(second));
     }
 
     Statistics getUpdatesOfSecond(int second) {
         return updatesBySecond.computeIfAbsent(second, _ -> Statistics.createCompact());
+    }
+
+    Statistics getReadsOfSecond(int second) {
+        return readsBySecond.computeIfAbsent(second, _ -> Statistics.createCompact());
     }
 
     void recordError(SQLException exception) {
@@ -92,20 +121,22 @@ final class Run {
         anomalyCounts.merge(description, 1L, Long::sum);
     }
 
-    RunResult createResult(List<SiteClient> clients) {
+    RunResult createResult(List<SiteClient> clients, GeneratorUsage usage) {
         var statisticsBySite = new TreeMap<Integer, Map<RequestType, Statistics>>();
         var longestStallMillisBySite = new TreeMap<Integer, Long>();
         for (SiteClient client : clients) {
-            client.recordCommitTime(TimeUnit.SECONDS.toNanos(endSecond));
+            client.recordCommitTime(measuredEndNanos);
             statisticsBySite.put(client.site, client.statistics);
             longestStallMillisBySite.put(client.site, client.getLongestStallMillis());
         }
         return new RunResult(
                 RunResult.FORMAT_VERSION,
                 settings.workload(),
-                endSecond,
+                getEndSecond(),
                 statisticsBySite,
                 updatesBySecond,
+                readsBySecond,
+                Map.of(settings.firstSite(), usage),
                 longestStallMillisBySite,
                 acknowledged,
                 unknown,

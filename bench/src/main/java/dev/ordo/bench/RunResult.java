@@ -1,5 +1,7 @@
 package dev.ordo.bench;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,8 @@ import java.util.zip.GZIPOutputStream;
  *
  * @param statisticsBySite the measured period only
  * @param updatesBySecond by second of arrival; the warm-up's seconds are negative
+ * @param readsBySecond likewise
+ * @param usageByFirstSite the load on the generator process itself
  * @param longestStallMillisBySite the longest time between two commits in the measured period
  * @param acknowledged the effects of acknowledged updates, the warm-up's included
  * @param unknown the effects that updates with an unknown outcome may have had
@@ -28,6 +32,8 @@ public record RunResult(
         int durationSeconds,
         SortedMap<Integer, Map<RequestType, Statistics>> statisticsBySite,
         SortedMap<Integer, Statistics> updatesBySecond,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) SortedMap<Integer, Statistics> readsBySecond,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, GeneratorUsage> usageByFirstSite,
         SortedMap<Integer, Long> longestStallMillisBySite,
         Ledger acknowledged,
         Ledger unknown,

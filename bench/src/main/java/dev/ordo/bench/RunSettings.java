@@ -1,6 +1,7 @@
 package dev.ordo.bench;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The parameters of one generator process. Rates are requests a second over all {@code siteCount} sites.
@@ -27,12 +28,68 @@ public record RunSettings(
         int hotRowCount,
         int train,
         boolean usesRequestIds,
-        boolean isSingleClient) {
+        boolean isSingleClient,
+        Variation variation) {
     public static final int DEFAULT_HOT_ROW_COUNT = DataSet.HOT_ROW_COUNT;
 
     /** Multiplies the update rate by {@code factor} for a time. {@code startSecond} counts from the warm-up's end. */
     public record Burst(int startSecond, int durationSeconds, double factor) {
         public static final Burst NONE = new Burst(0, 0, 1);
+    }
+
+    /**
+     * Departures from the defined workload.
+     *
+     * @param readConnectionCount for each site; 0 derives it from the rate
+     * @param seatsPerSale the seats and bookings of one {@code sell_seat} transaction
+     * @param firstSeatIndex if present, {@code sell_seat} follows a fixed permutation of the seats from this index
+     */
+    public record Variation(int readConnectionCount, int seatsPerSale, OptionalLong firstSeatIndex) {
+        public static final Variation NONE = new Variation(0, 1, OptionalLong.empty());
+
+        public Variation {
+            if (readConnectionCount < 0 || seatsPerSale < 1 || firstSeatIndex.orElse(0) < 0) {
+                throw new IllegalArgumentException(
+                        "seatsPerSale=%d must be positive, and readConnectionCount=%d and firstSeatIndex=%d not negative"
+                                .formatted(seatsPerSale, readConnectionCount, firstSeatIndex.orElse(0)));
+            }
+        }
+    }
+
+    /** The workload as it is defined. */
+    public RunSettings(
+            List<Endpoint> endpoints,
+            int firstSite,
+            int siteCount,
+            Workload workload,
+            double updateRate,
+            double readRate,
+            Burst burst,
+            int warmUpSeconds,
+            int durationSeconds,
+            int updateConnectionCount,
+            long startEpochMillis,
+            int hotRowCount,
+            int train,
+            boolean usesRequestIds,
+            boolean isSingleClient) {
+        this(
+                endpoints,
+                firstSite,
+                siteCount,
+                workload,
+                updateRate,
+                readRate,
+                burst,
+                warmUpSeconds,
+                durationSeconds,
+                updateConnectionCount,
+                startEpochMillis,
+                hotRowCount,
+                train,
+                usesRequestIds,
+                isSingleClient,
+                Variation.NONE);
     }
 
     public RunSettings {

@@ -1,163 +1,139 @@
 package dev.ordo.bench;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import java.sql.Connection;
-import java.sql.ResultSet;
+import dev.ordo.bench.SiteScan.Table;
+import dev.ordo.bench.TableScan.Digest;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 
-/** Reads the rail tables at one idle site, compares them with the ledgers, and computes their digest. */
+/** Compares the rail tables at one idle site with the ledgers. Rows are arrays in the column order of schema.sql. */
 final class SiteCheck {
     private static final int MAX_REPORTED_VIOLATION_COUNT = 10;
-    private static final int ROWS_PER_QUERY = 20_000;
 
     /** {@code violations} lists the first few. */
-    record Result(long rowCount, String digest, List<String> violations) {}
+    record Result(Digest digest, List<String> violations) {}
 
-    private interface RowCheck {
-        void check(ResultSet row) throws SQLException;
-    }
-
-    private final Connection connection;
+    private final SiteScan scan;
     private final DataSet dataSet;
     private final Ledger acknowledged;
     private final Ledger unknown;
-    private final Hasher hasher = Hashing.murmur3_128().newHasher();
     private final List<String> violations = new ArrayList<>();
-    private final Map<Long, Long> bookingIdBySeatKey = new HashMap<>();
-    private final Map<Integer, Long> bookingCountByInventoryId = new HashMap<>();
-    private long rowCount;
-    private long acknowledgedBookingCount;
-    private long preloadedBookingCount;
+    /** The booking that names each seat, at index {@code seat_no - 1}; 0 if none does. */
+    private final Map<Integer, AtomicLongArray> bookingIdsByTripId = new ConcurrentHashMap<>();
 
-    SiteCheck(Connection connection, Ledger acknowledged, Ledger unknown) throws SQLException {
-        this.connection = connection;
-        this.dataSet = DataSet.read(connection);
+    private final Map<Long, LongAdder> bookingCountByInventoryId = new ConcurrentHashMap<>();
+    private final LongAdder acknowledgedBookingCount = new LongAdder();
+    private final LongAdder preloadedBookingCount = new LongAdder();
+    private final LongAdder unmatchedSeatBookingCount = new LongAdder();
+
+    SiteCheck(SiteScan scan, Ledger acknowledged, Ledger unknown) {
+        this.scan = scan;
+        this.dataSet = scan.dataSet();
         this.acknowledged = acknowledged;
         this.unknown = unknown;
     }
 
-    Result run(boolean skipsPreloadedBookings) throws SQLException {
-        long lastSkippedBookingId = skipsPreloadedBookings ? dataSet.bookingCount() : 0;
-        scanTable("bookings", "booking_id", lastSkippedBookingId, this::checkBooking);
-        checkCount("acknowledged bookings", acknowledgedBookingCount, acknowledged.countBookings());
-        checkCount("preloaded bookings", preloadedBookingCount, dataSet.bookingCount() - lastSkippedBookingId);
+    Result run() throws SQLException, InterruptedException {
+        Digest bookings = scan.scanTable(Table.BOOKINGS, this::checkBooking);
+        checkCount("acknowledged bookings", acknowledgedBookingCount.sum(), acknowledged.countBookings());
         checkCount(
-                "inventory rows",
-                scanTable("seat_inventory", "inventory_id", 0, this::checkInventory),
-                (long) dataSet.tripCount() * DataSet.FARE_CLASS_COUNT);
-        checkCount("vehicles", scanTable("vehicles", "vehicle_id", 0, this::checkVehicle), DataSet.VEHICLE_COUNT);
+                "preloaded bookings",
+                preloadedBookingCount.sum(),
+                scan.skipsPreloadedBookings() ? 0 : dataSet.bookingCount());
+        Digest inventory = scan.scanTable(Table.SEAT_INVENTORY, this::checkInventory);
+        checkCount("inventory rows", inventory.rowCount(), (long) dataSet.tripCount() * DataSet.FARE_CLASS_COUNT);
+        Digest vehicles = scan.scanTable(Table.VEHICLES, this::checkVehicle);
+        checkCount("vehicles", vehicles.rowCount(), DataSet.VEHICLE_COUNT);
+        Digest seats = scan.scanTable(Table.SEATS, this::checkSeat);
         checkCount(
                 "seats",
-                scanSeats(),
+                seats.rowCount(),
                 (long) dataSet.tripCount() * DataSet.SEATS_PER_TRIP
                         + (long) dataSet.trainCount() * DataSet.TRAIN_SEAT_COUNT);
-        checkCount("bookings of seats that do not exist", bookingIdBySeatKey.size(), 0);
-        return new Result(rowCount, hasher.hash().toString(), violations);
+        checkCount("bookings of seats that do not exist", unmatchedSeatBookingCount.sum(), 0);
+        return new Result(bookings.add(inventory).add(vehicles).add(seats), violations);
     }
 
-    private void checkBooking(ResultSet row) throws SQLException {
-        long bookingId = row.getLong("booking_id");
-        if (bookingId <= dataSet.bookingCount()) {
-            preloadedBookingCount++;
+    private void checkBooking(long[] row) {
+        long bookingId = row[0];
+        int tripId = (int) row[2];
+        int seatNo = (int) row[3];
+        long inventoryId = row[4];
+        if (bookingId >= 1 && bookingId <= dataSet.bookingCount()) {
+            preloadedBookingCount.increment();
         } else if (acknowledged.containsBooking(bookingId)) {
-            acknowledgedBookingCount++;
+            acknowledgedBookingCount.increment();
         } else if (!unknown.containsBooking(bookingId)) {
             addViolation("booking_id=%d exists, but no result file records its commit".formatted(bookingId));
         }
-        int seatNo = row.getInt("seat_no");
-        if (seatNo != 0
-                && bookingIdBySeatKey.put(DataSet.toSeatKey(row.getInt("trip_id"), seatNo), bookingId) != null) {
-            addViolation("trip_id=%d seat_no=%d has two bookings".formatted(row.getInt("trip_id"), seatNo));
+        if (seatNo != 0) {
+            if (exchangeBookingId(tripId, seatNo, bookingId) == 0) {
+                unmatchedSeatBookingCount.increment();
+            } else {
+                addViolation("trip_id=%d seat_no=%d has two bookings".formatted(tripId, seatNo));
+            }
         }
-        bookingCountByInventoryId.merge(row.getInt("inventory_id"), 1L, Long::sum);
+        if (inventoryId != 0) {
+            bookingCountByInventoryId
+                    .computeIfAbsent(inventoryId, _ -> new LongAdder())
+                    .increment();
+        }
     }
 
-    private void checkInventory(ResultSet row) throws SQLException {
-        int inventoryId = row.getInt("inventory_id");
-        checkCount(
-                "sold of inventory_id=" + inventoryId,
-                row.getLong("sold"),
-                bookingCountByInventoryId.getOrDefault(inventoryId, 0L));
+    /** Sets the seat's booking, and returns the previous one. A seat number out of range never has one. */
+    private long exchangeBookingId(int tripId, int seatNo, long bookingId) {
+        int seatCount = tripId > dataSet.tripCount() ? DataSet.TRAIN_SEAT_COUNT : DataSet.SEATS_PER_TRIP;
+        if (seatNo < 1 || seatNo > seatCount) {
+            return 0;
+        }
+        AtomicLongArray bookingIds = bookingId == 0
+                ? bookingIdsByTripId.get(tripId)
+                : bookingIdsByTripId.computeIfAbsent(tripId, _ -> new AtomicLongArray(seatCount));
+        return bookingIds == null ? 0 : bookingIds.getAndSet(seatNo - 1, bookingId);
     }
 
-    private void checkVehicle(ResultSet row) throws SQLException {
-        long vehicleId = row.getLong("vehicle_id");
-        long excess = row.getLong("odometer_km") - acknowledged.getKilometers(vehicleId);
+    private void checkInventory(long[] row) {
+        long inventoryId = row[0];
+        long soldCount = row[4];
+        LongAdder bookingCount = bookingCountByInventoryId.get(inventoryId);
+        checkCount("sold of inventory_id=" + inventoryId, soldCount, bookingCount == null ? 0 : bookingCount.sum());
+    }
+
+    private void checkVehicle(long[] row) {
+        long vehicleId = row[0];
+        long odometerKilometers = row[2];
+        long excess = odometerKilometers - acknowledged.getKilometers(vehicleId);
         if (excess < 0 || excess > unknown.getKilometers(vehicleId)) {
             addViolation("odometer_km of vehicle_id=%d differs from the acknowledged sum by %d"
                     .formatted(vehicleId, excess));
         }
     }
 
-    private void checkSeat(ResultSet row) throws SQLException {
-        int tripId = row.getInt("trip_id");
-        int seatNo = row.getInt("seat_no");
+    private void checkSeat(long[] row) {
+        int tripId = (int) row[0];
+        int seatNo = (int) row[1];
+        long bookingId = row[2];
+        long holdCount = row[5];
         long seatKey = DataSet.toSeatKey(tripId, seatNo);
-        long bookingId = row.getLong("booking_id");
-        Long expectedBookingId = bookingIdBySeatKey.remove(seatKey);
-        if (bookingId != (expectedBookingId == null ? 0 : expectedBookingId)) {
+        long expectedBookingId = exchangeBookingId(tripId, seatNo, 0);
+        if (expectedBookingId != 0) {
+            unmatchedSeatBookingCount.decrement();
+        }
+        if (bookingId != expectedBookingId) {
             addViolation("trip_id=%d seat_no=%d has booking_id=%d, but its booking is %s"
-                    .formatted(tripId, seatNo, bookingId, expectedBookingId));
+                    .formatted(tripId, seatNo, bookingId, expectedBookingId == 0 ? "null" : expectedBookingId));
         }
         if (bookingId == 0 && acknowledged.wasReportedSold(tripId, seatKey)) {
             addViolation("trip_id=%d seat_no=%d is free, but a sale was refused".formatted(tripId, seatNo));
         }
-        long excess = row.getLong("hold_count") - acknowledged.getHoldCount(seatKey);
-        if (excess < 0 || excess > unknown.getHoldCount(seatKey)) {
+        long excess = holdCount - acknowledged.getHoldCount(seatKey);
+        if (excess < 0 || (excess > 0 && excess > unknown.getHoldCount(seatKey))) {
             addViolation("hold_count of trip_id=%d seat_no=%d differs from the acknowledged count by %d"
                     .formatted(tripId, seatNo, excess));
-        }
-    }
-
-    /** Scans the rows after {@code lastKey}, in pages, for a table whose first column is its key. Returns their count. */
-    private long scanTable(String table, String keyColumn, long lastKey, RowCheck rowCheck) throws SQLException {
-        long startRowCount = rowCount;
-        String sql = "SELECT * FROM %s WHERE %s > ? ORDER BY %s LIMIT %d"
-                .formatted(table, keyColumn, keyColumn, ROWS_PER_QUERY);
-        for (long key = lastKey; key >= 0; ) {
-            key = scanPage(sql, rowCheck, key);
-        }
-        return rowCount - startRowCount;
-    }
-
-    private long scanSeats() throws SQLException {
-        long startRowCount = rowCount;
-        int tripsPerQuery = ROWS_PER_QUERY / DataSet.SEATS_PER_TRIP;
-        for (long tripId = 0; tripId < dataSet.tripCount() + dataSet.trainCount(); tripId += tripsPerQuery) {
-            scanPage(
-                    "SELECT * FROM seats WHERE trip_id > ? AND trip_id <= ? ORDER BY trip_id, seat_no",
-                    this::checkSeat,
-                    tripId,
-                    tripId + tripsPerQuery);
-        }
-        return rowCount - startRowCount;
-    }
-
-    /** Returns the first column of the last row, or -1 if there is no row. */
-    private long scanPage(String sql, RowCheck rowCheck, long... parameters) throws SQLException {
-        try (var query = connection.prepareStatement(sql)) {
-            for (int index = 0; index < parameters.length; index++) {
-                query.setLong(index + 1, parameters[index]);
-            }
-            long lastKey = -1;
-            try (var row = query.executeQuery()) {
-                int columnCount = row.getMetaData().getColumnCount();
-                while (row.next()) {
-                    rowCount++;
-                    lastKey = row.getLong(1);
-                    rowCheck.check(row);
-                    for (int column = 1; column <= columnCount; column++) {
-                        hasher.putUnencodedChars(String.valueOf(row.getString(column)))
-                                .putChar('\t');
-                    }
-                }
-            }
-            return lastKey;
         }
     }
 
@@ -167,7 +143,7 @@ final class SiteCheck {
         }
     }
 
-    private void addViolation(String description) {
+    private synchronized void addViolation(String description) {
         if (violations.size() < MAX_REPORTED_VIOLATION_COUNT) {
             violations.add(description);
         }

@@ -8,11 +8,12 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The state that all connections to one site share. */
 final class SiteClient {
     final int site;
-    final Endpoint endpoint;
-    final String applicationName;
+    final Connector connector;
     final Map<RequestType, Statistics> statistics = new EnumMap<>(RequestType.class);
     /** The latest booking acknowledged to this client, which all sites share if they are one client; 0 if none. */
     final AtomicLong acknowledgedBookingId;
+    /** The seats that this site has taken from the permutation of {@link KeyChooser#getSeatToSell}. */
+    final AtomicLong permutedSeatCount = new AtomicLong();
 
     /** Above every preloaded id, with a random prefix that keeps runs and sites apart. */
     private final AtomicLong lastBookingId =
@@ -21,18 +22,18 @@ final class SiteClient {
     private final AtomicLong lastCommitNanos = new AtomicLong();
     private final AtomicLong longestStallNanos = new AtomicLong();
 
-    SiteClient(int site, Endpoint endpoint, String applicationName, AtomicLong acknowledgedBookingId) {
+    SiteClient(int site, Connector connector, AtomicLong acknowledgedBookingId) {
         this.site = site;
-        this.endpoint = endpoint;
-        this.applicationName = applicationName;
+        this.connector = connector;
         this.acknowledgedBookingId = acknowledgedBookingId;
         for (RequestType type : RequestType.values()) {
             statistics.put(type, new Statistics());
         }
     }
 
-    long allocateBookingId() {
-        return lastBookingId.incrementAndGet();
+    /** Returns the first of {@code count} consecutive ids. */
+    long allocateBookingIds(int count) {
+        return lastBookingId.getAndAdd(count) + 1;
     }
 
     /** {@code measuredNanos} counts from the start of the measured period. */

@@ -55,7 +55,7 @@ public final class Statistics {
     }
 
     void recordLatency(long latencyNanos) {
-        latencyMicros.recordValue(latencyNanos / 1000);
+        latencyMicros.recordValue(Math.min(latencyNanos / 1000, INFINITE_MICROS));
     }
 
     void recordFailure() {

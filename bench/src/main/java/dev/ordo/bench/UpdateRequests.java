@@ -2,7 +2,10 @@ package dev.ordo.bench;
 
 import dev.ordo.bench.KeyChooser.Seat;
 import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the updates of one connection. */
@@ -21,22 +24,22 @@ final class UpdateRequests {
         this.client = client;
     }
 
-    Request createRequest() {
-        RequestType type = run.settings.workload().drawUpdateType(ThreadLocalRandom.current());
+    Request createRequest(RequestType type) {
         return switch (type) {
             case SELL_SEAT -> createSeatSale();
             case SELL_INVENTORY -> createInventorySale();
             case HOLD_SEAT -> createHold();
             case MOVE_VEHICLE -> createVehicleMove();
             case REBOOK -> movableBooking == null ? createInventorySale() : createRebook(movableBooking);
-            default -> throw new IllegalArgumentException("not in an update mix: type=" + type);
+            case SELL_FIRST_FREE -> createFirstFreeSale();
+            default -> throw new IllegalArgumentException("not an update: type=" + type);
         };
     }
 
-    Request createFirstFreeSale() {
-        long bookingId = client.allocateBookingId();
-        int tripId = run.dataSet.tripCount() + run.settings.train();
-        return createSale(RequestType.SELL_FIRST_FREE, bookingId, () -> {}, connection -> {
+    private Request createFirstFreeSale() {
+        long bookingId = client.allocateBookingIds(1);
+        int tripId = run.getKeys().dataSet.tripCount() + run.settings.train();
+        return createSale(RequestType.SELL_FIRST_FREE, bookingId, 1, () -> {}, connection -> {
             try (var row = connection.query(
                     "SELECT seat_no FROM seats WHERE trip_id = ? AND booking_id IS NULL ORDER BY seat_no LIMIT 1 FOR UPDATE SKIP LOCKED",
                     tripId)) {
@@ -50,16 +53,37 @@ final class UpdateRequests {
     }
 
     private Request createSeatSale() {
-        long bookingId = client.allocateBookingId();
-        Seat seat = run.keys.drawSeatToSell();
-        return createSale(
-                RequestType.SELL_SEAT, bookingId, () -> {}, connection -> sellSeat(connection, seat, bookingId));
+        // The seats are distinct, because a transaction that met its own sale would report a free seat as sold.
+        var seats = new LinkedHashSet<Seat>();
+        for (int index = 0; index < run.settings.variation().seatsPerSale(); index++) {
+            seats.add(chooseSeatToSell());
+        }
+        long firstBookingId = client.allocateBookingIds(seats.size());
+        return createSale(RequestType.SELL_SEAT, firstBookingId, seats.size(), () -> {}, connection -> {
+            long bookingId = firstBookingId;
+            for (Seat seat : seats) {
+                if (!sellSeat(connection, seat, bookingId++)) {
+                    return false;
+                }
+            }
+            return true;
+        });
     }
 
-    Request createInventorySale() {
-        var booking = new InventoryBooking(client.allocateBookingId(), run.keys.drawInventoryId());
+    private Seat chooseSeatToSell() {
+        OptionalLong firstIndex = run.settings.variation().firstSeatIndex();
+        if (firstIndex.isEmpty()) {
+            return run.getKeys().drawSeatToSell();
+        }
+        long offset = client.permutedSeatCount.getAndIncrement() * run.settings.siteCount() + client.site - 1;
+        return run.getKeys().getSeatToSell(firstIndex.getAsLong() + offset);
+    }
+
+    private Request createInventorySale() {
+        var booking =
+                new InventoryBooking(client.allocateBookingIds(1), run.getKeys().drawInventoryId());
         return createSale(
-                RequestType.SELL_INVENTORY, booking.bookingId(), () -> movableBooking = booking, connection -> {
+                RequestType.SELL_INVENTORY, booking.bookingId(), 1, () -> movableBooking = booking, connection -> {
                     int inventoryId = booking.inventoryId();
                     int rowCount = run.settings.workload() == Workload.CLIENT_RMW
                             ? incrementSoldAtClient(connection, inventoryId)
@@ -75,16 +99,22 @@ final class UpdateRequests {
                 });
     }
 
-    private Request createSale(RequestType type, long bookingId, Runnable onCommit, Request.Body body) {
-        return new Request(type, false, body, ledger -> ledger.addBooking(bookingId), () -> {
-            client.acknowledgedBookingId.set(bookingId);
+    private Request createSale(
+            RequestType type, long firstBookingId, int bookingCount, Runnable onCommit, Request.Body body) {
+        Consumer<Ledger> effect = ledger -> {
+            for (int index = 0; index < bookingCount; index++) {
+                ledger.addBooking(firstBookingId + index);
+            }
+        };
+        return new Request(type, false, body, effect, () -> {
+            client.acknowledgedBookingId.set(firstBookingId);
             onCommit.run();
         });
     }
 
     private Request createHold() {
-        Seat seat = run.keys.drawSeatToHold();
-        long customerId = run.keys.drawCustomerId();
+        Seat seat = run.getKeys().drawSeatToHold();
+        long customerId = run.getKeys().drawCustomerId();
         Request.Body body = connection -> {
             long nowMillis = System.currentTimeMillis();
             return connection.update(
@@ -142,7 +172,7 @@ final class UpdateRequests {
     private int drawOtherInventoryId(int excludedId) {
         int inventoryId;
         do {
-            inventoryId = run.keys.drawInventoryId();
+            inventoryId = run.getKeys().drawInventoryId();
         } while (inventoryId == excludedId);
         return inventoryId;
     }
@@ -167,7 +197,7 @@ final class UpdateRequests {
         String details = BookingDetails.generate(ThreadLocalRandom.current());
         return new Object[] {
             bookingId,
-            run.keys.drawCustomerId(),
+            run.getKeys().drawCustomerId(),
             tripId,
             seatNoOrInventoryId,
             KeyChooser.drawBetween(500, 20_000),

@@ -5,9 +5,8 @@ import java.sql.SQLException;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
-/** Sends the requests of an arrival schedule over one connection, retries them, and records their outcomes. */
+/** Sends the requests of a pool over one connection, retries them, and records their outcomes. */
 final class Worker implements Runnable {
     /** A request has failed if it has no final answer this long after its arrival. */
     static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -25,34 +24,58 @@ final class Worker implements Runnable {
         UNKNOWN
     }
 
-    final ClientConnection connection;
     private final Run run;
+    private final WorkerPool pool;
     private final SiteClient client;
-    private final ArrivalSchedule schedule;
-    private final Supplier<Request> requests;
+    private final ClientConnection connection;
+    private final UpdateRequests updates;
+    private final ReadRequests reads;
 
-    Worker(Run run, SiteClient client, ArrivalSchedule schedule, Supplier<Request> requests) {
+    Worker(Run run, WorkerPool pool, EventLoop loop) {
         this.run = run;
-        this.client = client;
-        this.schedule = schedule;
-        this.requests = requests;
-        this.connection = new ClientConnection(client);
+        this.pool = pool;
+        this.client = pool.client;
+        this.connection = new ClientConnection(client.connector, loop);
+        this.updates = new UpdateRequests(run, client);
+        this.reads = new ReadRequests(run, client);
     }
 
+    /** Ends with the pool's arrivals, or when the thread is interrupted. */
     @Override
     public void run() {
-        for (long arrivalNanos = schedule.takeNextArrival();
-                run.isBeforeEnd(arrivalNanos);
-                arrivalNanos = schedule.takeNextArrival()) {
-            run.waitUntil(arrivalNanos);
-            process(requests.get(), arrivalNanos);
+        openConnection();
+        run.connectingWorkerCount.decrementAndGet();
+        run.waitForDataSet();
+        while (!pool.isFinished() && !Thread.currentThread().isInterrupted()) {
+            if (connection.isOpen()) {
+                long arrivalNanos = pool.takeArrival();
+                if (arrivalNanos != ArrivalSchedule.END) {
+                    RequestType type = pool.drawType();
+                    process(type.isUpdate() ? updates.createRequest(type) : reads.createRequest(type), arrivalNanos);
+                }
+            } else {
+                openConnection();
+            }
         }
+        connection.close();
+    }
+
+    private void openConnection() {
+        try {
+            connection.open();
+        } catch (SQLException exception) {
+            run.recordError(exception);
+        }
+    }
+
+    private boolean canRetry(long deadlineNanos) {
+        return run.getElapsedNanos() < deadlineNanos && !Thread.currentThread().isInterrupted();
     }
 
     private void process(Request request, long arrivalNanos) {
         long deadlineNanos = arrivalNanos + DEADLINE_NANOS;
         Outcome outcome = Outcome.INTERRUPTED;
-        for (int attempt = 0; run.getElapsedNanos() < deadlineNanos; attempt++) {
+        for (int attempt = 0; canRetry(deadlineNanos); attempt++) {
             outcome = executeAttempt(request, deadlineNanos);
             if (outcome == Outcome.ABORTED) {
                 run.record(client, request.type(), arrivalNanos, statistics -> statistics.increment(Counter.ABORT));
@@ -134,13 +157,18 @@ final class Worker implements Runnable {
             return sqlState.equals("53000") ? Outcome.OVERLOADED : Outcome.ABORTED;
         }
         run.recordError(exception);
-        connection.close();
+        if (sqlState.equals("25006") && !client.connector.endpoint.hasFallbackHosts()) {
+            // The site refuses updates, and a new connection would reach the same site.
+            connection.rollBack();
+        } else {
+            connection.close();
+        }
         boolean isNotSubmitted = !connection.isCommitSent() || sqlState.equals("25006") || sqlState.equals("57P03");
         return isNotSubmitted ? Outcome.INTERRUPTED : Outcome.UNKNOWN;
     }
 
     private Outcome resolveRequest(String requestId, long deadlineNanos) {
-        while (run.getElapsedNanos() < deadlineNanos) {
+        while (canRetry(deadlineNanos)) {
             try {
                 connection.startAttempt(true);
                 try (var row = connection.query("SELECT ordo_resolve_request(?)", requestId)) {

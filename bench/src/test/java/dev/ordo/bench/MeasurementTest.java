@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MeasurementTest {
@@ -39,6 +40,15 @@ class MeasurementTest {
         for (int second = 0; second < expectedCounts.length; second++) {
             assertThat(countBySecond[second]).isCloseTo(expectedCounts[second], withinPercentage(4));
         }
+    }
+
+    @Test
+    void permutesTheSeatsOfTheTripsThatAreNotDeparting() {
+        var keys = new KeyChooser(DataSet.ofScale(0.012, 0), Workload.PEAK, 300);
+        assertThat(LongStream.range(0, 20 * 500).mapToObj(keys::getSeatToSell).distinct())
+                .hasSize(20 * 500)
+                .allMatch(seat ->
+                        seat.tripId() > 100 && seat.tripId() <= 120 && seat.seatNo() >= 1 && seat.seatNo() <= 500);
     }
 
     @Test

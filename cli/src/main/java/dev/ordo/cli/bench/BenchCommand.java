@@ -86,6 +86,15 @@ public final class BenchCommand {
                 : 1;
     }
 
+    @Command(description = "Prints the digest of each site's rows, to compare with that of a checked site.")
+    void digest(
+            @Mixin TargetOptions target,
+            @Option(names = "--skip-preloaded", description = "Does not read the preloaded bookings.")
+                    boolean skipsPreloadedBookings)
+            throws IOException, SQLException, InterruptedException {
+        ResultChecker.printDigests(target.getEndpoints(false), skipsPreloadedBookings, System.out);
+    }
+
     @Command(description = "Merges the result files of one run's processes, and prints the figures.")
     void report(
             @Option(names = "--timeline", description = "Also prints each second.") boolean printsTimeline,

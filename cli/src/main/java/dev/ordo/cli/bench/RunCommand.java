@@ -1,5 +1,6 @@
 package dev.ordo.cli.bench;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.bench.Endpoint;
 import dev.ordo.bench.LoadGenerator;
 import dev.ordo.bench.Report;
@@ -11,7 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -47,6 +51,26 @@ final class RunCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Update connections a site; 0 derives them from the rate.")
     int updateConnectionCount;
+
+    @Option(
+            names = "--read-connections",
+            paramLabel = "N",
+            description = "Read connections a site; 0 derives them from the rate.")
+    int readConnectionCount;
+
+    @Option(
+            names = "--seats-per-sale",
+            paramLabel = "N",
+            description = "The seats that one sell_seat transaction sells.")
+    int seatsPerSale = 1;
+
+    @Option(
+            names = "--first-seat",
+            paramLabel = "INDEX",
+            description =
+                    "Sells each seat once, following a fixed permutation from this index, instead of drawing seats at random.")
+    @Nullable
+    Long firstSeatIndex;
 
     @Option(
             names = "--site-count",
@@ -109,13 +133,28 @@ final class RunCommand implements Callable<Integer> {
                 hotRowCount,
                 train,
                 usesRequestIds,
-                isSingleClient);
+                isSingleClient,
+                new RunSettings.Variation(
+                        readConnectionCount,
+                        seatsPerSale,
+                        firstSeatIndex == null ? OptionalLong.empty() : OptionalLong.of(firstSeatIndex)));
         Path file = Files.createDirectories(target.getResultDirectory())
                 .resolve("%s-site-%d-%d%s"
                         .formatted(label, firstSite, System.currentTimeMillis(), RunResult.FILE_SUFFIX));
-        RunResult result = new LoadGenerator(settings, System.err).run(_ -> {});
-        result.write(file);
-        new Report(List.of(result)).print(System.out);
-        return result.anomalyCounts().isEmpty() ? 0 : 1;
+        var generator = new LoadGenerator(settings, System.err);
+        var completion = new CountDownLatch(1);
+        // Without this run's result, no later check could pass. So a termination signal waits for it.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            generator.abort();
+            Uninterruptibles.awaitUninterruptibly(completion);
+        }));
+        try {
+            RunResult result = generator.run(_ -> {});
+            result.write(file);
+            new Report(List.of(result)).print(System.out);
+            return result.anomalyCounts().isEmpty() ? 0 : 1;
+        } finally {
+            completion.countDown();
+        }
     }
 }

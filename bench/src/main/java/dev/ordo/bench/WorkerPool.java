@@ -1,0 +1,105 @@
+package dev.ordo.bench;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Hands the arrivals of one schedule to the workers of one event loop, in FIFO order. Only that loop may use it. */
+final class WorkerPool implements EventLoop.Timer {
+    private static final long NO_ARRIVAL = -1;
+
+    private static final class IdleWorker {
+        final Thread thread = Thread.currentThread();
+        long arrivalNanos = NO_ARRIVAL;
+
+        void resume(long nanos) {
+            arrivalNanos = nanos;
+            LockSupport.unpark(thread);
+        }
+    }
+
+    final SiteClient client;
+    private final Run run;
+    private final ArrivalSchedule schedule;
+    private final Function<RandomGenerator, RequestType> mix;
+    private final Queue<IdleWorker> idleWorkers = new ArrayDeque<>();
+    private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
+    private long nextArrivalNanos;
+
+    WorkerPool(Run run, SiteClient client, ArrivalSchedule schedule, Function<RandomGenerator, RequestType> mix) {
+        this.run = run;
+        this.client = client;
+        this.schedule = schedule;
+        this.mix = mix;
+        this.nextArrivalNanos = schedule.takeNextArrival();
+    }
+
+    @Override
+    public long runDueWork() {
+        long nowNanos = run.getElapsedNanos();
+        for (;
+                nextArrivalNanos <= nowNanos && run.isBeforeEnd(nextArrivalNanos);
+                nextArrivalNanos = schedule.takeNextArrival()) {
+            dispatchArrival(nextArrivalNanos, nowNanos);
+        }
+        failArrivalsBefore(nowNanos - Worker.DEADLINE_NANOS);
+        if (run.isBeforeEnd(nextArrivalNanos)) {
+            return nextArrivalNanos - nowNanos;
+        }
+        while (!idleWorkers.isEmpty()) {
+            idleWorkers.remove().resume(ArrivalSchedule.END);
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Waits for an arrival, and returns its time. Returns {@link ArrivalSchedule#END} if there will be none. */
+    long takeArrival() {
+        if (!queuedArrivalNanos.isEmpty()) {
+            return queuedArrivalNanos.remove();
+        }
+        var worker = new IdleWorker();
+        idleWorkers.add(worker);
+        while (worker.arrivalNanos == NO_ARRIVAL) {
+            if (worker.thread.isInterrupted()) {
+                idleWorkers.remove(worker);
+                return ArrivalSchedule.END;
+            }
+            LockSupport.park();
+        }
+        return worker.arrivalNanos;
+    }
+
+    RequestType drawType() {
+        return mix.apply(ThreadLocalRandom.current());
+    }
+
+    boolean isFinished() {
+        return !run.isBeforeEnd(nextArrivalNanos) && queuedArrivalNanos.isEmpty();
+    }
+
+    /** Counts the queued arrivals before {@code nanos} as failed. Once the loop has stopped, any thread may call it. */
+    void failArrivalsBefore(long nanos) {
+        while (!queuedArrivalNanos.isEmpty() && queuedArrivalNanos.element() < nanos) {
+            run.record(client, drawType(), queuedArrivalNanos.remove(), Statistics::recordFailure);
+        }
+    }
+
+    private void dispatchArrival(long arrivalNanos, long nowNanos) {
+        boolean isMeasured = run.toMeasuredNanos(arrivalNanos) >= 0;
+        if (isMeasured) {
+            run.lateness.recordLatency(nowNanos - arrivalNanos);
+        }
+        IdleWorker worker = idleWorkers.poll();
+        if (worker != null) {
+            worker.resume(arrivalNanos);
+            return;
+        }
+        queuedArrivalNanos.add(arrivalNanos);
+        if (isMeasured) {
+            run.queuedCount.increment();
+        }
+    }
+}
