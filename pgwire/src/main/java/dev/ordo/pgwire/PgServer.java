@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** A site's client listener. It owns its event loops and worker threads. */
 public final class PgServer implements AutoCloseable {
@@ -28,13 +29,15 @@ public final class PgServer implements AutoCloseable {
     private final ServerState state;
     private final Channel listener;
 
-    private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory) throws IOException {
+    private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory, BooleanSupplier isCatchingUp)
+            throws IOException {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 config.ioThreadCount(), new DefaultThreadFactory("client-io"), NioIoHandler.newFactory());
         workers = new WorkerPool(config.workerThreadCount());
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
         var _ = eventLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
         state = new ServerState(config, sessionFactory, workers);
+        HandshakeThrottle throttle = new HandshakeThrottle(isCatchingUp);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
@@ -48,6 +51,7 @@ public final class PgServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         if (state.startupPermits.tryAcquire()) {
                             channel.pipeline().addLast(new StartupHandler(state, channel));
+                            throttle.admitConnection(channel);
                         } else {
                             state.refusedConnectionCount.increment();
                             var _ = channel.close();
@@ -66,9 +70,11 @@ public final class PgServer implements AutoCloseable {
         }
     }
 
-    /** Binds the listener and starts to accept clients. */
-    public static PgServer start(PgServerConfig config, ClientSessionFactory sessionFactory) throws IOException {
-        return new PgServer(config, sessionFactory);
+    /** Binds the listener and starts to accept clients. {@code isCatchingUp} must not block. */
+    public static PgServer start(
+            PgServerConfig config, ClientSessionFactory sessionFactory, BooleanSupplier isCatchingUp)
+            throws IOException {
+        return new PgServer(config, sessionFactory, isCatchingUp);
     }
 
     /** Returns the bound address. */

@@ -28,7 +28,8 @@ final class TestServer implements AutoCloseable {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = PgServer.start(
                 new PgServerConfig(address, tlsContext, maxConnections, MAX_MESSAGE_BYTES, 1, 2, authenticationTimeout),
-                new ClientSessionFactory(engine.getEngine()));
+                new ClientSessionFactory(engine.getEngine()),
+                () -> false);
     }
 
     /** Opens a socket and sends nothing. */

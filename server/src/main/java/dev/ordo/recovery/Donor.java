@@ -30,9 +30,9 @@ final class Donor implements BulkTransport.Handler {
 
     /** The site whose state is served. */
     interface Source {
-        /** Returns why the state must not be copied now, or null. {@code isNewTransfer} is false during a copy. */
+        /** Returns why site {@code joinerId} must not copy the state now, or null. {@code isNewTransfer} is false during a copy. */
         @Nullable
-        String findRefusalReason(boolean isNewTransfer);
+        String findRefusalReason(int joinerId, boolean isNewTransfer);
 
         /** Creates a checkpoint in the new {@code directory} and returns its order state. */
         OrderState createCheckpoint(Path directory);
@@ -66,7 +66,7 @@ final class Donor implements BulkTransport.Handler {
     }
 
     private void serveCheckpoint(TransferChannel channel) throws IOException {
-        String refusalReason = source.findRefusalReason(true);
+        String refusalReason = source.findRefusalReason(channel.getPeerId(), true);
         if (refusalReason != null || !joinerPermits.tryAcquire()) {
             channel.send(new Refusal(refusalReason != null ? refusalReason : "it is serving another site"));
             return;
@@ -82,7 +82,7 @@ final class Donor implements BulkTransport.Handler {
             channel.send(manifest);
             while (refusalReason == null) {
                 channel.receive(KeepAlive.class);
-                refusalReason = source.findRefusalReason(false);
+                refusalReason = source.findRefusalReason(channel.getPeerId(), false);
                 channel.send(refusalReason == null ? new KeepAlive() : new Refusal(refusalReason));
             }
         } catch (StorageException e) {

@@ -218,8 +218,12 @@ public final class Recovery implements AutoCloseable {
 
     private final class DonorSource implements Donor.Source {
         @Override
-        public @Nullable String findRefusalReason(boolean isNewTransfer) {
+        public @Nullable String findRefusalReason(int joinerId, boolean isNewTransfer) {
             BroadcastStatus status = host.getBroadcastStatus();
+            // A certificate stays valid after its site's removal, so the configuration decides.
+            if (status.configuration().findSite(joinerId).isEmpty()) {
+                return "site %d is not in its configuration".formatted(joinerId);
+            }
             if (isDiverged.get() || status.participation() == BroadcastStatus.Participation.STATE_TRANSFER) {
                 return "its own state is being replaced";
             }

@@ -3,6 +3,7 @@ package dev.ordo.recovery;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.ordo.log.StateFile;
+import dev.ordo.server.config.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.nio.file.StandardCopyOption;
  */
 public record StoreDirectories(Path dataDirectory) {
     public Path getStore() {
-        return dataDirectory.resolve("store");
+        return dataDirectory.resolve(DataDirectory.STORE_DIRECTORY_NAME);
     }
 
     /** Holds the checkpoints that this site serves to others. */

@@ -149,8 +149,8 @@ final class Site implements SiteMonitor.Source {
         network.start();
         engine.start();
         try {
-            clientListener =
-                    PgServer.start(createClientListenerConfig(configuration), new ClientSessionFactory(engine));
+            clientListener = PgServer.start(
+                    createClientListenerConfig(configuration), new ClientSessionFactory(engine), this::isCatchingUp);
             closer.register(clientListener::close);
         } finally {
             closer.register(engine::close);
@@ -194,6 +194,11 @@ final class Site implements SiteMonitor.Source {
                 Math.max(1, configuration.getCpuCount() / 2),
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT);
+    }
+
+    private boolean isCatchingUp() {
+        BroadcastStatus status = protocolThread.getStatus();
+        return !engine.isCurrent() && status.hasMajority() && status.sequencerSiteId() != 0;
     }
 
     private long getRemovableSeqno() {

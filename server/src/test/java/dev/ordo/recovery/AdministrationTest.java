@@ -16,7 +16,13 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.BulkLoader;
+import dev.ordo.transport.Transport;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +34,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +126,30 @@ class AdministrationTest {
     }
 
     @Test
+    void refusesACheckpointToARemovedSiteAfterTheDonorRestarts() throws Exception {
+        startSites(3);
+        sites.stopSite(3);
+        assertThat(requestCheckpoint(3, 1).files()).isNotEmpty();
+        execute(sites.getConfiguration(1), "SELECT ordo_remove_site(3)");
+        // A clean stop flushes the store, so the restarted site has never had the removed one as a peer.
+        sites.stopSite(1);
+        sites.startSite(1);
+        sites.waitForState(1, SiteState.ACTIVE);
+        assertThatThrownBy(() -> requestCheckpoint(3, 1)).hasMessageContaining("site 3 is not in its configuration");
+    }
+
+    @Test
+    void aSiteWithoutRowsDoesNotReportAWrongPassword() throws Exception {
+        sites = new TestSites(directory, 3, Map.of());
+        StoreDirectories.deleteRecursively(sites.getConfiguration(3).getDataDirectory());
+        sites.startSite(3);
+        assertThatThrownBy(() -> sites.connect(3))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
+    }
+
+    @Test
     void recoversFromALostMajorityOnlyWhenTheLossIsAccepted() throws Exception {
         startSites(3);
         SiteConfiguration survivor = sites.getConfiguration(1);
@@ -177,6 +208,26 @@ class AdministrationTest {
                 sites.getConfiguration(1),
                 "CREATE TABLE seats (id integer PRIMARY KEY)",
                 "INSERT INTO seats VALUES (1)");
+    }
+
+    /** Asks site {@code donorId} for a checkpoint, with the certificate of site {@code joinerId}. */
+    private TransferMessage.Manifest requestCheckpoint(int joinerId, int donorId) throws IOException {
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        try (Transport transport = new Transport(
+                joinerId,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                sites.getConfiguration(joinerId).loadPeerSecurity(),
+                eventLoops.next(),
+                (_, _, _) -> {})) {
+            transport.putPeer(donorId, List.of(sites.getConfiguration(donorId).getPeerListenAddress()));
+            try (TransferChannel channel =
+                    new TransferChannel(transport.openChannel(donorId, TestSites.TIMEOUT), TestSites.TIMEOUT)) {
+                channel.send(new TransferMessage.OpenCheckpoint());
+                return channel.receive(TransferMessage.Manifest.class);
+            }
+        } finally {
+            eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     private SiteConfiguration joinSite(String function, int siteId) throws IOException, SQLException {

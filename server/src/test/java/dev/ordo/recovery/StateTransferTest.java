@@ -56,7 +56,7 @@ class StateTransferTest {
             donorStores.add(store);
             Donor.Source source = new Donor.Source() {
                 @Override
-                public String findRefusalReason(boolean isNewTransfer) {
+                public String findRefusalReason(int joinerId, boolean isNewTransfer) {
                     return refusalReasons.get(siteId);
                 }
 

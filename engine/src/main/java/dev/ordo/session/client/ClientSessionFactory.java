@@ -21,8 +21,16 @@ public final class ClientSessionFactory {
         this.engine = engine;
     }
 
-    /** Returns the password verifier of a user who may log in, or null. */
+    /**
+     * Returns the password verifier of a user who may log in, or null.
+     *
+     * @throws SqlException if the site has no state, and so no users
+     */
     public @Nullable ScramVerifier findVerifier(String userName) {
+        if (engine.getAppliedSeqno() == 0) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this site has no rows until its state transfer ends")
+                    .withHint("Use another site.");
+        }
         Role role = engine.getCatalog().findRole(userName);
         return role == null || !role.canLogin() || role.passwordVerifier() == null
                 ? null

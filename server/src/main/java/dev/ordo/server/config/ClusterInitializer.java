@@ -2,7 +2,6 @@ package dev.ordo.server.config;
 
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.OrderState;
-import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.session.Engine;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.RocksStore;
@@ -91,7 +90,7 @@ public final class ClusterInitializer {
             SiteConfiguration configuration =
                     writeSite(sites.get(index), contents.get(index), authority, monitorPassword);
             try (DataDirectory directory = DataDirectory.open(configuration)) {
-                Path storeDirectory = new StoreDirectories(directory.getPath()).getStore();
+                Path storeDirectory = directory.getPath().resolve(DataDirectory.STORE_DIRECTORY_NAME);
                 directory.createFoundingLog(founder.createStore(storeDirectory, createMembership(addresses)));
             }
             configurations.add(configuration);

@@ -1,0 +1,53 @@
+package dev.ordo.pgwire;
+
+import io.netty.channel.Channel;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Delays the handshakes of a reconnection storm while the site catches up. Such a site refuses statements, and a pool
+ * answers each refusal with a new connection, whose TLS and SCRAM handshakes take the CPU from the catch-up. See
+ * journal/cold-start.md. Thread-safe.
+ */
+final class HandshakeThrottle {
+    static final Duration MAX_DELAY = Duration.ofSeconds(2);
+    /** This many connections a second are not delayed, so that a client with several hosts moves on at once. */
+    static final int UNDELAYED_PER_SECOND = 20;
+
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    private final BooleanSupplier isCatchingUp;
+    private long windowEndNanos = System.nanoTime();
+    private int undelayedCount;
+
+    HandshakeThrottle(BooleanSupplier isCatchingUp) {
+        this.isCatchingUp = isCatchingUp;
+    }
+
+    /** Suspends reading from the new {@code channel}, if necessary, until the catch-up ends or for {@link #MAX_DELAY}. */
+    void admitConnection(Channel channel) {
+        if (isCatchingUp.getAsBoolean() && !tryAcquirePermit()) {
+            channel.config().setAutoRead(false);
+            resumeReading(channel, System.nanoTime() + MAX_DELAY.toNanos());
+        }
+    }
+
+    private synchronized boolean tryAcquirePermit() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - windowEndNanos >= 0) {
+            windowEndNanos = nowNanos + TimeUnit.SECONDS.toNanos(1);
+            undelayedCount = 0;
+        }
+        return ++undelayedCount <= UNDELAYED_PER_SECOND;
+    }
+
+    private void resumeReading(Channel channel, long deadlineNanos) {
+        if (System.nanoTime() - deadlineNanos < 0 && isCatchingUp.getAsBoolean()) {
+            var _ = channel.eventLoop()
+                    .schedule(() -> resumeReading(channel, deadlineNanos), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            channel.config().setAutoRead(true);
+        }
+    }
+}
