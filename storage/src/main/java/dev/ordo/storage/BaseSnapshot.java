@@ -8,14 +8,23 @@ import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** The state in RocksDB at one seqno, read through the row cache. It lies under the overlay's generations. */
+/** The state in RocksDB at one seqno, read through the caches. It lies under the overlay's generations. */
 final class BaseSnapshot {
     private static final int POOL_SLOTS_PER_MODE = 64;
     /** Skipping more deleted or outdated rows in one step would hold up an event loop like a disk read. */
     private static final int MAX_NON_BLOCKING_SKIP_COUNT = 1000;
 
     /** What all base snapshots of a store share. */
-    record Context(RocksDatabase database, RowCache rowCache, LongAdder getCount, LongAdder wouldBlockCount) {}
+    record Context(
+            RocksDatabase database,
+            RangeCache rangeCache,
+            RowCache rowCache,
+            LongAdder getCount,
+            LongAdder wouldBlockCount) {
+        Context(RocksDatabase database, RowCache rowCache) {
+            this(database, new RangeCache(), rowCache, new LongAdder(), new LongAdder());
+        }
+    }
 
     final long seqno;
     private final Context context;
@@ -38,9 +47,18 @@ final class BaseSnapshot {
                 .setMaxSkippableInternalKeys(MAX_NON_BLOCKING_SKIP_COUNT);
     }
 
-    /** Returns the row of {@code key}. A miss is cached if {@code alwaysCache} is set, or if it repeats. */
+    /**
+     * Returns the row of {@code key} for a reader at {@code readerSeqno} whose generations do not hold the key. A miss
+     * enters the row cache if {@code alwaysCache} is set, or if it repeats.
+     */
+    @SuppressWarnings("ReferenceEquality") // MISS is a sentinel.
     @Nullable
-    VersionedValue get(byte[] key, long hash, ReadMode mode, boolean alwaysCache) {
+    VersionedValue get(byte[] key, long hash, long readerSeqno, ReadMode mode, boolean alwaysCache) {
+        VersionedValue row = context.rangeCache().get(key, readerSeqno);
+        return row != RangeCache.MISS ? row : getOutsideRangeCache(key, hash, mode, alwaysCache);
+    }
+
+    private @Nullable VersionedValue getOutsideRangeCache(byte[] key, long hash, ReadMode mode, boolean alwaysCache) {
         RowCache rowCache = context.rowCache();
         RowCache.Entry cached = rowCache.find(key, hash, seqno);
         if (cached != null) {
@@ -61,7 +79,11 @@ final class BaseSnapshot {
     }
 
     void prefetch(byte[] key) {
-        get(key, Keys.computeHash(key), ReadMode.BLOCKING, true);
+        get(key, Keys.computeHash(key), Long.MAX_VALUE, ReadMode.BLOCKING, true);
+    }
+
+    RangeCache getRangeCache() {
+        return context.rangeCache();
     }
 
     /** Returns an iterator that accepts the upper bound {@code to}, which is null or not empty. */

@@ -76,7 +76,7 @@ public final class BulkLoader implements AutoCloseable {
         this.seqno = seqno;
         this.options = resources.register(new Options(
                 resources.createDatabaseOptions(StoreFiles.OFFLINE_OPTIONS),
-                resources.createRowOptions(StoreFiles.OFFLINE_OPTIONS)));
+                resources.createImportOptions(StoreFiles.OFFLINE_OPTIONS)));
         this.environmentOptions = resources.register(new EnvOptions()).setBytesPerSync(1 << 20);
     }
 

@@ -60,13 +60,8 @@ final class Generation {
         }
 
         private boolean isBelow(byte[] otherKey, long otherFirstWord, long otherSecondWord) {
-            if (firstWord != otherFirstWord) {
-                return Long.compareUnsigned(firstWord, otherFirstWord) < 0;
-            }
-            if (secondWord != otherSecondWord) {
-                return Long.compareUnsigned(secondWord, otherSecondWord) < 0;
-            }
-            return Arrays.compareUnsigned(key, otherKey) < 0;
+            int order = Keys.compareWords(firstWord, secondWord, otherFirstWord, otherSecondWord);
+            return order == 0 ? Keys.isBelow(key, otherKey) : order < 0;
         }
     }
 

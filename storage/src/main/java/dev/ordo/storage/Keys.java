@@ -19,11 +19,21 @@ final class Keys {
         if (remaining >= Long.BYTES) {
             return (long) LONG.get(key, offset);
         }
+        if (remaining > 0 && key.length >= Long.BYTES) {
+            return (long) LONG.get(key, key.length - Long.BYTES) << (Byte.SIZE * (Long.BYTES - remaining));
+        }
         long word = 0;
         for (int index = 0; index < remaining; index++) {
             word |= (key[offset + index] & 0xFFL) << (56 - 8 * index);
         }
         return word;
+    }
+
+    /** Compares two keys by their first two words. A result of 0 leaves the order open. */
+    static int compareWords(long firstWord, long secondWord, long otherFirstWord, long otherSecondWord) {
+        return firstWord != otherFirstWord
+                ? Long.compareUnsigned(firstWord, otherFirstWord)
+                : Long.compareUnsigned(secondWord, otherSecondWord);
     }
 
     /** Returns a hash whose 64 bits are all usable. */

@@ -77,7 +77,7 @@ final class Layers {
                 }
             }
         }
-        return base.get(key, hash, mode, alwaysCache);
+        return base.get(key, hash, seqno, mode, alwaysCache);
     }
 
     Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, long seqno, ReadMode mode) {

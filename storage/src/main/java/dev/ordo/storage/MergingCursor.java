@@ -3,7 +3,6 @@ package dev.ordo.storage;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 
 /**
  * Merges the generations and the base snapshot; for equal keys the newest layer wins. It reads no further ahead in
@@ -21,15 +20,15 @@ final class MergingCursor implements Cursor {
     /** Each generation's next node in the range that has a version at {@code seqno}. */
     private final Generation.@Nullable Node[] nodes;
 
-    private @Nullable RocksIteratorHandle iterator;
-    /** The iterator's key, or null after its last row in the range. */
+    private @Nullable BaseCursor base;
+    /** The base cursor's key, or null after its last row in the range. */
     private byte @Nullable [] baseKey;
 
     private boolean baseConsumed;
     private boolean started;
     private boolean closed;
     private byte[] key;
-    /** Null while the current row is the iterator's and has not been read. */
+    /** Null while the current row is the base cursor's and has not been read. */
     private @Nullable VersionedValue row;
 
     MergingCursor(
@@ -62,8 +61,7 @@ final class MergingCursor implements Cursor {
         while (true) {
             if (baseConsumed) {
                 baseConsumed = false;
-                Objects.requireNonNull(iterator).advance(reverse);
-                readBaseKey();
+                baseKey = Objects.requireNonNull(base).readNextKey();
             }
             int source = findNextSource();
             if (source < 0) {
@@ -84,22 +82,8 @@ final class MergingCursor implements Cursor {
             Generation generation = generations[index];
             nodes[index] = skipToVisible(index, reverse ? generation.findLower(to) : generation.findCeiling(from));
         }
-        iterator = layers.base.acquireIterator(to, mode);
-        iterator.seek(from, to, reverse);
-        readBaseKey();
-    }
-
-    private void readBaseKey() {
-        RocksIteratorHandle current = Objects.requireNonNull(iterator);
-        try {
-            byte[] next = current.readKey();
-            baseKey = next != null && reverse && Keys.isBelow(next, from) ? null : next;
-        } catch (RocksDBException e) {
-            // A failed iterator is not reused.
-            current.close();
-            iterator = null;
-            throw layers.base.translateFailure(e);
-        }
+        base = new BaseCursor(layers.base, from, to, reverse, seqno, mode);
+        baseKey = base.readNextKey();
     }
 
     /** Returns the newest layer with the next key: a generation's index, their count for the base, or -1 for none. */
@@ -183,10 +167,10 @@ final class MergingCursor implements Cursor {
 
     private VersionedValue getRow() {
         if (row == null) {
-            if (iterator == null || baseKey == null) {
+            if (base == null || baseKey == null) {
                 throw new AssertionError("the cursor is not on a row: seqno=" + seqno);
             }
-            row = iterator.readRow();
+            row = base.getRow();
         }
         return row;
     }
@@ -197,9 +181,9 @@ final class MergingCursor implements Cursor {
             return;
         }
         closed = true;
-        if (iterator != null) {
-            layers.base.releaseIterator(iterator, mode);
-            iterator = null;
+        if (base != null) {
+            base.close();
+            base = null;
         }
         layers.release();
     }

@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.NativeLibraryLoader;
@@ -24,6 +26,16 @@ final class RocksResources implements AutoCloseable {
     static final int PRESSURE_FULL_LEVEL0_FILES = 28;
     static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
+
+    /**
+     * For level 0, and then from the first level in use, which holds up to 256 MB. ZSTD thus begins when a store outgrows
+     * about 2.5 GB. A smaller one rewrites its last level too often to pay for it; see journal/range-cache.md.
+     */
+    private static final List<CompressionType> COMPRESSION_BY_LEVEL = List.of(
+            CompressionType.LZ4_COMPRESSION,
+            CompressionType.LZ4_COMPRESSION,
+            CompressionType.LZ4_COMPRESSION,
+            CompressionType.ZSTD_COMPRESSION);
 
     static {
         loadLibrary();
@@ -66,16 +78,20 @@ final class RocksResources implements AutoCloseable {
     }
 
     ColumnFamilyOptions createRowOptions(StoreOptions options) {
+        return createRowOptions(options, new Properties());
+    }
+
+    private ColumnFamilyOptions createRowOptions(StoreOptions options, Properties properties) {
         // The Java API has no setters for these two cache policies, so they are given as text. New files enter the
         // block cache as they are written and deleted ones leave it, so a compaction causes no burst of misses.
-        Properties properties = new Properties();
         properties.setProperty("uncache_aggressiveness", "1000");
         properties.setProperty(
                 "block_based_table_factory",
                 "{block_cache=" + options.blockCacheBytes() + ";prepopulate_block_cache=kFlushAndCompaction;"
                         + "block_size=4096;filter_policy=bloomfilter:10;data_block_index_type=kDataBlockBinaryAndHash}");
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
+                .setCompressionOptions(register(new CompressionOptions()).setLevel(1))
                 .setWriteBufferSize(64 * MIB)
                 .setMaxWriteBufferNumber(4)
                 .setMemtablePrefixBloomSizeRatio(0.02)
@@ -83,6 +99,16 @@ final class RocksResources implements AutoCloseable {
                 .setLevel0FileNumCompactionTrigger(3)
                 .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
                 .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
+    }
+
+    /** Returns the options of table files that are written once, and so get the slowest and densest compression. */
+    ColumnFamilyOptions createImportOptions(StoreOptions options) {
+        Properties properties = new Properties();
+        properties.setProperty("bottommost_compression", "kZSTD");
+        properties.setProperty(
+                "bottommost_compression_opts",
+                "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=1638400;max_dict_buffer_bytes=8388608}");
+        return createRowOptions(options, properties);
     }
 
     @Override

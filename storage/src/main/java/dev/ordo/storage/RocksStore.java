@@ -3,7 +3,6 @@ package dev.ordo.storage;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +30,7 @@ public final class RocksStore implements Store {
         long seqno = database.readFlushedSeqno();
         RecentWrites recentWrites =
                 new RecentWrites(Math.clamp(options.rowCacheBytes() / CACHE_BYTES_PER_WRITE_BUCKET, 1, 1 << 24), seqno);
-        this.context = new BaseSnapshot.Context(
-                database, new RowCache(options.rowCacheBytes(), recentWrites), new LongAdder(), new LongAdder());
+        this.context = new BaseSnapshot.Context(database, new RowCache(options.rowCacheBytes(), recentWrites));
         LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes());
         this.writeBehind = new WriteBehind(context, options, reclaimer, seqno);
         this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
@@ -129,9 +127,11 @@ public final class RocksStore implements Store {
             RocksDatabase database = context.database();
             return new StoreStatistics(
                     writeBehind.getSealedBytes(),
+                    writeBehind.getRangeCacheBytes(),
                     context.rowCache().getSizeBytes(),
                     database.readProperty("rocksdb.live-sst-files-size"),
-                    database.readProperty("rocksdb.block-cache-usage")
+                    writeBehind.getRangeCacheBytes()
+                            + database.readProperty("rocksdb.block-cache-usage")
                             + database.readProperty("rocksdb.size-all-mem-tables")
                             + database.readProperty("rocksdb.estimate-table-readers-mem"),
                     database.readPendingCompactionBytes(),

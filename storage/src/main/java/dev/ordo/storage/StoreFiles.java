@@ -1,7 +1,6 @@
 package dev.ordo.storage;
 
 import java.nio.file.Path;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -26,9 +25,7 @@ public final class StoreFiles {
         try (RocksDatabase database = new RocksDatabase(directory, OFFLINE_OPTIONS, RocksDatabase.Access.READ_ONLY)) {
             long seqno = database.readFlushedSeqno();
             RecentWrites noWrites = new RecentWrites(1, seqno);
-            BaseSnapshot base = new BaseSnapshot(
-                    new BaseSnapshot.Context(database, new RowCache(0, noWrites), new LongAdder(), new LongAdder()),
-                    seqno);
+            BaseSnapshot base = new BaseSnapshot(new BaseSnapshot.Context(database, new RowCache(0, noWrites)), seqno);
             try {
                 return query.apply(new LayeredSnapshot(new Layers(new Generation[0], base, noWrites), seqno));
             } finally {

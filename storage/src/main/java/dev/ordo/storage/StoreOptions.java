@@ -6,6 +6,7 @@ import java.time.Duration;
  * The local settings of a {@link RocksStore}. None of them affects a result.
  *
  * @param blockCacheBytes the native cache of uncompressed blocks
+ * @param rangeCacheBytes the native cache of whole key ranges
  * @param rowCacheBytes the heap cache of single rows
  * @param overlayBytes the heap for rows not yet in RocksDB. The write pressure reaches 1 at this size, and the writer
  *     blocks at twice this size. Old snapshots may pin as much again before they expire
@@ -15,6 +16,7 @@ import java.time.Duration;
  */
 public record StoreOptions(
         long blockCacheBytes,
+        long rangeCacheBytes,
         long rowCacheBytes,
         long overlayBytes,
         long backgroundBytesPerSecond,
@@ -22,11 +24,12 @@ public record StoreOptions(
         Duration flushInterval) {
     private static final long MIB = 1 << 20;
 
-    /** Returns the defaults for a block cache of {@code blockCacheBytes}; the heap budgets follow the maximum heap. */
-    public static StoreOptions createDefault(long blockCacheBytes) {
+    /** Returns the defaults for native caches of {@code cacheBytes} in all; the heap budgets follow the maximum heap. */
+    public static StoreOptions createDefault(long cacheBytes) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new StoreOptions(
-                blockCacheBytes,
+                cacheBytes / 2,
+                cacheBytes / 2,
                 Math.min(heapBytes / 16, 128 * MIB),
                 Math.min(heapBytes / 8, 512 * MIB),
                 200 * MIB,

@@ -5,12 +5,13 @@ package dev.ordo.storage;
  *
  * @param overlayBytes the heap used by rows that are not yet in RocksDB
  * @param diskBytes the size of the live table files
- * @param nativeMemoryBytes the block cache, RocksDB's write buffers, and table indexes and filters
- * @param rocksGetCount point reads that neither the overlay nor the row cache answered
+ * @param nativeMemoryBytes the range and block caches, RocksDB's write buffers, and table indexes and filters
+ * @param rocksGetCount point reads that neither the overlay nor a cache above RocksDB answered
  * @param wouldBlockCount non-blocking reads that were refused
  */
 public record StoreStatistics(
         long overlayBytes,
+        long rangeCacheBytes,
         long rowCacheBytes,
         long diskBytes,
         long nativeMemoryBytes,

@@ -11,13 +11,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The thread that writes sealed generations to RocksDB, once the log holds their entries durably. */
+/**
+ * The thread that writes sealed generations to RocksDB and to the caches, once the log holds their entries durably. In
+ * between, it loads ranges into the range cache.
+ */
 final class WriteBehind implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(WriteBehind.class);
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CLOSING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** Loads take at most one part in this many of the time while they fill the range cache. */
+    private static final int FILLING_LOAD_COST = 2;
+    /** The same once they evict pages, which gains nothing if reads are uniform over more data than the cache holds. */
+    private static final int EVICTING_LOAD_COST = 32;
+
     private final BaseSnapshot.Context context;
+    private final RangeCacheUpdater rangeCacheUpdater;
     private final StoreOptions options;
     private final LayerReclaimer reclaimer;
     private final Thread thread;
@@ -33,9 +42,12 @@ final class WriteBehind implements Runnable {
     private volatile @Nullable Throwable failure;
     private volatile @Nullable String diskFullMessage;
     private long lastFlushNanos = System.nanoTime();
+    /** Loads have used their share of the time up to this instant. */
+    private long loadBudgetNanos = System.nanoTime();
 
     WriteBehind(BaseSnapshot.Context context, StoreOptions options, LayerReclaimer reclaimer, long initialSeqno) {
         this.context = context;
+        this.rangeCacheUpdater = new RangeCacheUpdater(context.rangeCache(), options.rangeCacheBytes());
         this.options = options;
         this.reclaimer = reclaimer;
         this.durableLogSeqno = new AtomicLong(initialSeqno);
@@ -65,6 +77,10 @@ final class WriteBehind implements Runnable {
 
     BaseSnapshot getLatestBase() {
         return latestBase;
+    }
+
+    long getRangeCacheBytes() {
+        return rangeCacheUpdater.getSizeBytes();
     }
 
     long getSealedBytes() {
@@ -114,6 +130,7 @@ final class WriteBehind implements Runnable {
         try {
             while (!stopping) {
                 writeUnlessDiskFull();
+                loadRequestedRanges();
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();
@@ -131,6 +148,7 @@ final class WriteBehind implements Runnable {
         while (reclaimer.reclaim()) {
             LockSupport.parkNanos(CLOSING_POLL_NANOS);
         }
+        rangeCacheUpdater.close();
         context.database().close();
     }
 
@@ -156,7 +174,7 @@ final class WriteBehind implements Runnable {
         for (Generation generation;
                 (generation = sealed.peek()) != null && generation.getLastSeqno() <= durableLogSeqno.get(); ) {
             context.database().write(generation);
-            refreshRowCache(generation);
+            updateCaches(generation);
             BaseSnapshot base = new BaseSnapshot(context, generation.getLastSeqno());
             reclaimer.addBase(base);
             latestBase = base;
@@ -168,13 +186,32 @@ final class WriteBehind implements Runnable {
         }
     }
 
-    /** Keeps cached rows cached after they leave the overlay. */
-    private void refreshRowCache(Generation generation) {
+    /** Keeps cached rows and ranges cached after their changes leave the overlay. */
+    private void updateCaches(Generation generation) {
+        generation.getRangeDeletions().forEach(rangeCacheUpdater::applyRangeDeletion);
         RowCache rowCache = context.rowCache();
         for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
-            if (rowCache.containsAnyVersion(node.key, node.hash)) {
-                rowCache.put(node.key, node.hash, node.newest.row(), generation.getLastSeqno());
+            Generation.Version version = node.newest;
+            if (!rangeCacheUpdater.applyWrite(node.key, version.row(), version.seqno())
+                    && rowCache.containsAnyVersion(node.key, node.hash)) {
+                rowCache.put(node.key, node.hash, version.row(), generation.getLastSeqno());
             }
+        }
+    }
+
+    /** Loads ranges until their share of the time is used, or a generation is ready. */
+    private void loadRequestedRanges() {
+        long nowNanos = System.nanoTime();
+        long deadlineNanos = nowNanos;
+        loadBudgetNanos = Math.max(loadBudgetNanos, nowNanos - IDLE_NANOS);
+        for (RangeCache.LoadRequest request;
+                loadBudgetNanos < deadlineNanos
+                        && !(isWriting() && diskFullMessage == null)
+                        && (request = context.rangeCache().pollLoadRequest()) != null; ) {
+            boolean isFilling = rangeCacheUpdater.load(request, latestBase);
+            long startNanos = nowNanos;
+            nowNanos = System.nanoTime();
+            loadBudgetNanos += (nowNanos - startNanos) * (isFilling ? FILLING_LOAD_COST : EVICTING_LOAD_COST);
         }
     }
 

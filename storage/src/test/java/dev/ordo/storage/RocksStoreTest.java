@@ -29,13 +29,15 @@ class RocksStoreTest {
     Path directory;
 
     private RocksStore openStore(String name, Duration generationInterval) {
-        return openStore(name, generationInterval, Duration.ofMillis(20));
+        return openStore(name, generationInterval, Duration.ofMillis(20), 1 << 20);
     }
 
-    private RocksStore openStore(String name, Duration generationInterval, Duration flushInterval) {
+    private RocksStore openStore(
+            String name, Duration generationInterval, Duration flushInterval, long rangeCacheBytes) {
         return RocksStore.open(
                 directory.resolve(name),
-                new StoreOptions(8 << 20, 16 << 10, 1 << 20, 1 << 30, generationInterval, flushInterval));
+                new StoreOptions(
+                        8 << 20, rangeCacheBytes, 16 << 10, 1 << 20, 1 << 30, generationInterval, flushInterval));
     }
 
     private static void writeEntry(Store store, long seqno, byte[] value) {
@@ -70,7 +72,7 @@ class RocksStoreTest {
             writeEntry(store, 1, new byte[] {42});
             store.advanceDurableLogSeqno(1);
         }
-        try (RocksStore store = openStore("store", Duration.ZERO);
+        try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1), 0);
                 Snapshot snapshot = store.acquireSnapshot()) {
             assertThatThrownBy(() -> snapshot.get(key, ReadMode.NON_BLOCKING)).isInstanceOf(WouldBlockException.class);
             try (Cursor cursor = snapshot.scan(key, null, false, ReadMode.NON_BLOCKING)) {
@@ -125,7 +127,7 @@ class RocksStoreTest {
     @Test
     void refusesANonBlockingScanOverManyDeletedRows() {
         // After a flush, RocksDB may drop the deletion markers, and the scan then has nothing to skip.
-        try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1))) {
+        try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1), 0)) {
             store.advanceDurableLogSeqno(Long.MAX_VALUE);
             StoreWriter writer = store.getWriter();
             writer.beginEntry(1);

@@ -1,16 +1,22 @@
 package dev.ordo.storage;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
- * Times the writer at full speed, and then reads beside a writer at the peak's rate, on data shaped like the rail
- * workload at scale 1. Its argument is an empty directory; docs/storage.md has the command.
+ * Times the writer at full speed, and then reads beside a paced writer, on data shaped like the rail workload at scale
+ * 1. Its arguments are an empty directory, the transactions per second and the cache's size in MiB; docs/storage.md has
+ * the command. It needs Linux.
  */
 final class StoreBenchmark {
     private static final int TRIP_COUNT = 10_000;
@@ -18,18 +24,27 @@ final class StoreBenchmark {
     private static final int CUSTOMER_COUNT = 500_000;
     private static final int VEHICLE_COUNT = 50_000;
     private static final int TRANSACTIONS_PER_ENTRY = 20;
+    private static final int WARM_UP_SECONDS = 20;
     private static final int READ_SECONDS = 30;
+    private static final int READ_ROUNDS_PER_SECOND = 4000;
+    private static final int QUEUE_LENGTH = 300_000;
 
     private interface Read {
         void run(Snapshot snapshot, ReadMode mode);
     }
 
-    private record NamedRead(String name, Read read) {}
+    /** A read that runs once in {@code roundInterval} rounds. */
+    private record NamedRead(String name, int roundInterval, Read read) {
+        NamedRead(String name, Read read) {
+            this(name, 1, read);
+        }
+    }
 
     private final RocksStore store;
     private final SplittableRandom writerRandom = new SplittableRandom(1);
     private long seqno;
-    private long bookingCount;
+    private volatile long bookingCount;
+    private long queueHead;
     private long writtenRowCount;
     private long writerNanos;
 
@@ -37,19 +52,47 @@ final class StoreBenchmark {
         this.store = store;
     }
 
-    public static void main(String[] arguments) throws InterruptedException {
-        try (RocksStore store = RocksStore.open(Path.of(arguments[0]), StoreOptions.createDefault(2L << 30))) {
+    public static void main(String[] arguments) throws InterruptedException, IOException {
+        int entriesPerSecond = Integer.parseInt(arguments[1]) / TRANSACTIONS_PER_ENTRY;
+        StoreOptions options = StoreOptions.createDefault(Long.parseLong(arguments[2]) << 20);
+        try (RocksStore store = RocksStore.open(Path.of(arguments[0]), options)) {
             store.advanceDurableLogSeqno(Long.MAX_VALUE);
             StoreBenchmark benchmark = new StoreBenchmark(store);
             benchmark.loadSeats();
             benchmark.runWriter("full speed", 100_000, 0);
-            long readableBookingCount = benchmark.bookingCount;
             Thread writer = Thread.ofPlatform()
-                    .start(() -> benchmark.runWriter("20,000 transactions/s", 1000 * (READ_SECONDS + 10), 1_000_000));
-            benchmark.runReads(readableBookingCount, 10, false);
-            benchmark.runReads(readableBookingCount, READ_SECONDS, true);
+                    .name("writer")
+                    .start(() -> benchmark.runWriter(
+                            arguments[1] + " transactions/s",
+                            entriesPerSecond * (WARM_UP_SECONDS + READ_SECONDS + 1),
+                            1_000_000_000L / entriesPerSecond));
+            benchmark.runReads(WARM_UP_SECONDS, false);
+            Map<String, Long> startNanos = readThreadCpuNanos();
+            benchmark.runReads(READ_SECONDS, true);
+            readThreadCpuNanos().forEach((name, nanos) -> {
+                double cores = (nanos - startNanos.getOrDefault(name, 0L)) / 1e9 / READ_SECONDS;
+                if (cores >= 0.002) {
+                    System.out.printf("%s: %.3f cores%n", name, cores);
+                }
+            });
+            System.out.printf("native memory: %d MiB%n", store.getStatistics().nativeMemoryBytes() >> 20);
             writer.join();
         }
+    }
+
+    /** Returns the CPU time of this process's threads, by their names without digits. */
+    private static Map<String, Long> readThreadCpuNanos() throws IOException {
+        Map<String, Long> nanos = new TreeMap<>();
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                String statistics = Files.readString(thread.resolve("schedstat"));
+                nanos.merge(
+                        Files.readString(thread.resolve("comm")).replaceAll("[#0-9\n]", ""),
+                        Long.parseLong(statistics.substring(0, statistics.indexOf(' '))),
+                        Long::sum);
+            }
+        }
+        return nanos;
     }
 
     private void loadSeats() {
@@ -58,6 +101,9 @@ final class StoreBenchmark {
             writer.beginEntry(++seqno);
             for (int seat = 0; seat < SEATS_PER_TRIP; seat++) {
                 writer.put(createKey(1, trip, seat), createValue(6));
+            }
+            for (int item = 0; item < QUEUE_LENGTH / TRIP_COUNT; item++) {
+                writer.put(createKey(5, 0, (long) item * TRIP_COUNT + trip), new byte[0]);
             }
             writer.publish();
         }
@@ -73,26 +119,27 @@ final class StoreBenchmark {
                 LockSupport.parkNanos(1_000_000);
                 store.getWriter().publish();
             }
-            writeEntry();
+            writeEntry(entryIntervalNanos > 0);
         }
         System.out.printf(
                 "writer at %s: %d ns/row on its thread, %.0f rows/s%n",
                 name, writerNanos / writtenRowCount, writtenRowCount * 1e9 / (double) (System.nanoTime() - startNanos));
     }
 
-    /** Writes sales and vehicle moves. */
-    private void writeEntry() {
+    /** Writes sales and vehicle moves, and if {@code dequeues} deletes the first row of a queue. */
+    private void writeEntry(boolean dequeues) {
         byte[][] rows = new byte[TRANSACTIONS_PER_ENTRY * 6][];
         int length = 0;
+        long booking = bookingCount;
         for (int transaction = 0; transaction < TRANSACTIONS_PER_ENTRY; transaction++) {
             boolean isSale = writerRandom.nextInt(10) < 7;
             rows[length++] =
                     isSale ? createSeatKey(writerRandom) : createKey(4, 0, writerRandom.nextInt(VEHICLE_COUNT));
             rows[length++] = createValue(16);
             if (isSale) {
-                rows[length++] = createKey(2, 0, bookingCount);
+                rows[length++] = createKey(2, 0, booking);
                 rows[length++] = createValue(230);
-                rows[length++] = createKey(3, writerRandom.nextInt(CUSTOMER_COUNT), bookingCount++);
+                rows[length++] = createKey(3, writerRandom.nextInt(CUSTOMER_COUNT), booking++);
                 rows[length++] = new byte[0];
             }
         }
@@ -102,13 +149,17 @@ final class StoreBenchmark {
         for (int index = 0; index < length; index += 2) {
             writer.put(rows[index], rows[index + 1]);
         }
+        if (dequeues) {
+            writer.delete(createKey(5, 0, queueHead++));
+        }
         writer.publish();
+        bookingCount = booking;
         writerNanos += System.nanoTime() - startNanos;
         writtenRowCount += length / 2;
     }
 
     /** Runs the kinds of read in turn, each without blocking first, as a site does. */
-    private void runReads(long readableBookingCount, int seconds, boolean isReported) {
+    private void runReads(int seconds, boolean isReported) {
         SplittableRandom random = new SplittableRandom(seconds);
         long[] draw = new long[1];
         List<NamedRead> reads = List.of(
@@ -118,8 +169,7 @@ final class StoreBenchmark {
                         "get, any seat",
                         (state, mode) -> state.get(createSeatKey(new SplittableRandom(draw[0])), mode)),
                 new NamedRead(
-                        "get, any booking",
-                        (state, mode) -> state.get(createKey(2, 0, draw[0] % readableBookingCount), mode)),
+                        "get, any booking", (state, mode) -> state.get(createKey(2, 0, draw[0] % bookingCount), mode)),
                 new NamedRead("get, absent key", (state, mode) -> state.get(createKey(2, 1, draw[0]), mode)),
                 new NamedRead("scan, 3 index entries", (state, mode) -> {
                     int customer = (int) (draw[0] % CUSTOMER_COUNT);
@@ -129,14 +179,23 @@ final class StoreBenchmark {
                     int trip = (int) (draw[0] % TRIP_COUNT);
                     long seat = draw[0] / TRIP_COUNT % (SEATS_PER_TRIP - 50);
                     scanRows(state, createKey(1, trip, seat), createKey(1, trip, seat + 50), mode);
+                }),
+                new NamedRead("scan, first row of a queue", 400, (state, mode) -> {
+                    try (Cursor cursor = state.scan(createKey(5, 0, 0), createKey(5, 1, 0), false, mode)) {
+                        cursor.next();
+                    }
                 }));
         long[] nanos = new long[reads.size()];
         long[] wouldBlockCounts = new long[reads.size()];
         long roundCount = 0;
-        for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
-                System.nanoTime() < endNanos;
-                roundCount++) {
+        long firstNanos = System.nanoTime();
+        for (; System.nanoTime() - firstNanos < TimeUnit.SECONDS.toNanos(seconds); roundCount++) {
+            LockSupport.parkNanos(
+                    firstNanos + roundCount * 1_000_000_000L / READ_ROUNDS_PER_SECOND - System.nanoTime());
             for (int index = 0; index < reads.size(); index++) {
+                if (roundCount % reads.get(index).roundInterval() != 0) {
+                    continue;
+                }
                 draw[0] = random.nextLong(Long.MAX_VALUE);
                 long startNanos = System.nanoTime();
                 try (Snapshot snapshot = store.acquireSnapshot()) {
@@ -151,9 +210,10 @@ final class StoreBenchmark {
             }
         }
         for (int index = 0; isReported && index < reads.size(); index++) {
+            long readCount = roundCount / reads.get(index).roundInterval();
             System.out.printf(
                     "%s: %d ns, %.1f%% would block%n",
-                    reads.get(index).name(), nanos[index] / roundCount, 100.0 * wouldBlockCounts[index] / roundCount);
+                    reads.get(index).name(), nanos[index] / readCount, 100.0 * wouldBlockCounts[index] / readCount);
         }
     }
 

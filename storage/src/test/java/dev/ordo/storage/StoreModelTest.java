@@ -49,6 +49,7 @@ class StoreModelTest {
         // Small caches force hash collisions; short intervals force many generations and table files.
         StoreOptions options = new StoreOptions(
                 1 << 20,
+                seed % 4 * 3 * Page.SIZE_BYTES,
                 seed % 2 == 0 ? 4096 : 1 << 20,
                 64 << 20,
                 1 << 30,

@@ -1,0 +1,135 @@
+package dev.ordo.storage;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over the rows below a reader's generations: in the range cache up to the first gap or page that is too new
+ * for the reader, and from there in RocksDB.
+ */
+final class BaseCursor implements AutoCloseable {
+    private final BaseSnapshot base;
+    private final boolean reverse;
+    private final long seqno;
+    private final ReadMode mode;
+
+    /** With {@code to}, the range that remained when the current page or RocksDB was entered. */
+    private byte[] from;
+
+    private byte @Nullable [] to;
+
+    private @Nullable Page page;
+    private long pageVersion;
+    /** The page's rows in {@code [startIndex, endIndex)} remain to be returned. */
+    private int startIndex;
+
+    private int endIndex;
+    /** The last row that was returned from the current page. */
+    private byte @Nullable [] key;
+
+    private @Nullable VersionedValue row;
+    private @Nullable RocksCursor rocksCursor;
+    private boolean isExhausted;
+
+    /** Creates a cursor for a reader at {@code seqno}. The range is not empty. */
+    BaseCursor(BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, long seqno, ReadMode mode) {
+        this.base = base;
+        this.from = from;
+        this.to = to;
+        this.reverse = reverse;
+        this.seqno = seqno;
+        this.mode = mode;
+    }
+
+    /** Advances, and returns the next row's key, or null at the end. */
+    byte @Nullable [] readNextKey() {
+        while (rocksCursor == null && !isExhausted) {
+            Page current = page;
+            if (current == null) {
+                enterPage();
+            } else if (startIndex >= endIndex) {
+                leavePage(current);
+            } else if (readRow(current)) {
+                return key;
+            } else {
+                resumeAfterLastRow();
+            }
+        }
+        return rocksCursor != null && rocksCursor.next() ? rocksCursor.getKey() : null;
+    }
+
+    /** Returns the current row. */
+    VersionedValue getRow() {
+        return rocksCursor == null ? Objects.requireNonNull(row) : rocksCursor.getRow();
+    }
+
+    private boolean readRow(Page current) {
+        int index = reverse ? --endIndex : startIndex++;
+        byte[] nextKey = current.readKey(index);
+        VersionedValue nextRow = current.readValue(index);
+        if (!current.isUnchanged(pageVersion)) {
+            return false;
+        }
+        key = nextKey;
+        row = nextRow;
+        return true;
+    }
+
+    /** Enters the page at the start of the remaining range, or RocksDB if no page serves this reader. */
+    private void enterPage() {
+        key = null;
+        byte[] end = to;
+        for (int attempt = 0; end != null && attempt < RangeCache.MAX_READ_ATTEMPT_COUNT; attempt++) {
+            Page found = base.getRangeCache().findPage(reverse ? end : from, reverse);
+            if (found == null) {
+                break;
+            }
+            pageVersion = found.beginRead();
+            if (pageVersion != Page.LOCKED) {
+                startIndex = reverse && Keys.isBelow(from, found.from) ? 0 : found.countRowsBelow(from);
+                endIndex = found.countRowsBelow(end);
+                long changeSeqno = found.getChangeSeqno();
+                if (found.isUnchanged(pageVersion)) {
+                    if (changeSeqno > seqno) {
+                        break;
+                    }
+                    page = found;
+                    return;
+                }
+            }
+            Thread.onSpinWait();
+        }
+        rocksCursor = new RocksCursor(base, from, to, reverse, mode);
+    }
+
+    private void leavePage(Page current) {
+        page = null;
+        if (reverse) {
+            to = current.from;
+        } else if (current.to != null && !current.endsAbove(Objects.requireNonNull(to))) {
+            from = current.to;
+        } else {
+            isExhausted = true;
+            return;
+        }
+        isExhausted = !Keys.isBelow(from, to);
+    }
+
+    private void resumeAfterLastRow() {
+        page = null;
+        if (key != null && reverse) {
+            to = key;
+        } else if (key != null) {
+            from = Arrays.copyOf(key, key.length + 1);
+        }
+        isExhausted = !Keys.isBelow(from, to);
+    }
+
+    @Override
+    public void close() {
+        if (rocksCursor != null) {
+            rocksCursor.close();
+        }
+    }
+}

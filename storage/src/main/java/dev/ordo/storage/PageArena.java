@@ -1,0 +1,81 @@
+package dev.ordo.storage;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The native memory of the range cache's pages, allocated in slabs as it is needed, and the CLOCK order in which they
+ * are evicted. Used by one thread.
+ */
+final class PageArena implements AutoCloseable {
+    private static final int FRAMES_PER_SLAB = 255;
+
+    private final Arena arena = Arena.ofShared();
+    private final List<MemorySegment> slabs = new ArrayList<>();
+    /** The page in each frame, or null if the frame is free. */
+    private final List<@Nullable Page> frames = new ArrayList<>();
+
+    private final Deque<Integer> freeFrames = new ArrayDeque<>();
+    private volatile int pageCount;
+    private int clockHand;
+
+    /** Returns an empty page for {@code [from, to)}. */
+    Page allocatePage(byte[] from, byte @Nullable [] to, long changeSeqno) {
+        int frame = freeFrames.isEmpty() ? frames.size() : freeFrames.pop();
+        if (frame == frames.size()) {
+            frames.add(null);
+        }
+        if (frame / FRAMES_PER_SLAB == slabs.size()) {
+            // The spare frame keeps a read of inconsistent offsets inside the slab.
+            slabs.add(arena.allocate((FRAMES_PER_SLAB + 1L) * Page.SIZE_BYTES, Page.SIZE_BYTES));
+        }
+        Page page = new Page(
+                from,
+                to,
+                changeSeqno,
+                frame,
+                slabs.get(frame / FRAMES_PER_SLAB),
+                frame % FRAMES_PER_SLAB * Page.SIZE_BYTES);
+        frames.set(frame, page);
+        pageCount = frames.size() - freeFrames.size();
+        return page;
+    }
+
+    /** Invalidates {@code page} for all readers, and makes its frame available. */
+    void freePage(Page page) {
+        page.retire();
+        frames.set(page.frame, null);
+        freeFrames.push(page.frame);
+        pageCount = frames.size() - freeFrames.size();
+    }
+
+    /** Returns the next page that was not read since the hand last passed it. There must be a page. */
+    Page selectVictim() {
+        // Readers may set the bits as fast as the hand clears them, so the second revolution takes any page.
+        for (int stepCount = 0; ; stepCount++) {
+            clockHand = (clockHand + 1) % frames.size();
+            Page page = frames.get(clockHand);
+            if (page != null) {
+                if (!page.isReferenced || stepCount > frames.size()) {
+                    return page;
+                }
+                page.isReferenced = false;
+            }
+        }
+    }
+
+    /** Thread-safe. */
+    int getPageCount() {
+        return pageCount;
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+}

@@ -1,0 +1,75 @@
+package dev.ordo.storage;
+
+import java.util.Queue;
+import org.jctools.queues.MpscArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The readers' side of a cache of whole key ranges, which answers gets, absent keys and scans without RocksDB.
+ *
+ * <p>A page is never older than the latest base snapshot: {@link RangeCacheUpdater} applies each generation before its
+ * base is published. It may be newer than a reader's base. That is harmless as long as it reflects no change after the
+ * reader's seqno, because the reader's generations override every key that changed between its base and its seqno.
+ */
+final class RangeCache {
+    /** Stands for "not cached", as opposed to null for "absent". */
+    static final VersionedValue MISS = new VersionedValue(new byte[0], -1);
+
+    /** A reader uses RocksDB after this many attempts, rather than wait for an updater that was descheduled. */
+    static final int MAX_READ_ATTEMPT_COUNT = 16;
+
+    private static final int MAX_LOAD_REQUEST_COUNT = 1024;
+
+    /** Asks for the range around {@code key}, or, if {@code below}, around the keys directly below it. */
+    record LoadRequest(byte[] key, boolean below) {}
+
+    /** Misses are dropped while this is full, so a range is loaded with a probability that follows its read rate. */
+    private final Queue<LoadRequest> loadRequests = new MpscArrayQueue<>(MAX_LOAD_REQUEST_COUNT);
+
+    private volatile PageDirectory directory = PageDirectory.EMPTY;
+
+    /** Returns the row of {@code key}, null or {@link #MISS}, for a reader whose generations do not hold the key. */
+    @Nullable
+    VersionedValue get(byte[] key, long seqno) {
+        for (int attempt = 0; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
+            Page page = findPage(key, false);
+            if (page == null) {
+                return MISS;
+            }
+            long version = page.beginRead();
+            if (version != Page.LOCKED) {
+                int index = page.search(key);
+                VersionedValue row = index < 0 ? null : page.readValue(index);
+                long changeSeqno = row == null ? page.getChangeSeqno() : row.seqno();
+                if (page.isUnchanged(version)) {
+                    return changeSeqno <= seqno ? row : MISS;
+                }
+            }
+            Thread.onSpinWait();
+        }
+        return MISS;
+    }
+
+    /** As {@link PageDirectory#findCovering}, and asks for the page to be loaded if there is none. */
+    @Nullable
+    Page findPage(byte[] key, boolean below) {
+        Page page = directory.findCovering(key, below);
+        if (page == null && key.length <= Page.MAX_ROW_BYTES) {
+            loadRequests.offer(new LoadRequest(key, below));
+        }
+        return page;
+    }
+
+    @Nullable
+    LoadRequest pollLoadRequest() {
+        return loadRequests.poll();
+    }
+
+    PageDirectory getDirectory() {
+        return directory;
+    }
+
+    void publish(PageDirectory newDirectory) {
+        directory = newDirectory;
+    }
+}

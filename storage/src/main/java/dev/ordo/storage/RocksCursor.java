@@ -1,0 +1,63 @@
+package dev.ordo.storage;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** Iterates over {@code [from, to)} in a base snapshot's RocksDB state. It reads a value only when asked for it. */
+final class RocksCursor implements AutoCloseable {
+    private final BaseSnapshot base;
+    private final byte[] from;
+    private final byte @Nullable [] to;
+    private final boolean reverse;
+    private final ReadMode mode;
+
+    private @Nullable RocksIteratorHandle iterator;
+    private byte @Nullable [] key;
+
+    RocksCursor(BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+        this.base = base;
+        this.from = from;
+        this.to = to;
+        this.reverse = reverse;
+        this.mode = mode;
+    }
+
+    /** Advances to the next row. It must not be called again after it has returned false or thrown. */
+    boolean next() {
+        RocksIteratorHandle current = iterator;
+        if (current != null) {
+            current.advance(reverse);
+        } else if (Keys.isBelow(from, to)) {
+            iterator = current = base.acquireIterator(to, mode);
+            current.seek(from, to, reverse);
+        } else {
+            return false;
+        }
+        try {
+            key = current.readKey();
+        } catch (RocksDBException e) {
+            // A failed iterator is not reused.
+            current.close();
+            iterator = null;
+            throw base.translateFailure(e);
+        }
+        return key != null && !(reverse && Keys.isBelow(key, from));
+    }
+
+    byte[] getKey() {
+        return Objects.requireNonNull(key);
+    }
+
+    VersionedValue getRow() {
+        return Objects.requireNonNull(iterator).readRow();
+    }
+
+    @Override
+    public void close() {
+        if (iterator != null) {
+            base.releaseIterator(iterator, mode);
+            iterator = null;
+        }
+    }
+}
