@@ -24,6 +24,8 @@ log_error = $data_directory/server.log
 skip_name_resolve
 max_connections = 4000
 max_prepared_stmt_count = 1000000
+table_open_cache = 8000
+transaction_isolation = READ-COMMITTED
 binlog_format = ROW
 innodb_autoinc_lock_mode = 2
 innodb_buffer_pool_size = 6G
@@ -34,7 +36,7 @@ wsrep_provider = $base/lib/galera/libgalera_smm.so
 wsrep_cluster_address = gcomm://$(IFS=,; echo "${hosts[*]}")
 wsrep_node_address = ${hosts[site - 1]}
 wsrep_slave_threads = 16
-wsrep_provider_options = "evs.send_window=2048;evs.user_send_window=2048;gcs.fc_limit=2048;gcs.fc_factor=0.9;gcs.fc_single_primary=yes;gcs.max_packet_size=1048576;gcache.size=1G"
+wsrep_provider_options = "evs.send_window=2048;evs.user_send_window=2048;gcs.fc_limit=2048;gcs.fc_factor=0.9;gcs.fc_single_primary=yes;gcs.max_packet_size=1048576;gcache.size=1G;evs.suspect_timeout=PT30S;evs.inactive_timeout=PT1M;evs.install_timeout=PT1M"
 wsrep_sst_method = rsync
 EOF
 mariadb-install-db --defaults-file="$options" --basedir="$base" --skip-test-db >/dev/null

@@ -1,7 +1,6 @@
 package dev.ordo.bench;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.ordo.bench.RunSettings.Burst;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.sql.SQLException;
@@ -14,19 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.random.RandomGenerator;
 
 /** Spreads the connections and arrivals of one run over event loops, and reports progress each second. */
 public final class LoadGenerator {
-    /** The first-free workload adds one sale from the train for each 20 other updates. */
-    private static final double FIRST_FREE_SHARE = 0.05;
-    /** A pool holds the connections that its rate occupies at this mean latency, plus a few. */
-    private static final double UPDATE_POOL_SECONDS = 0.25;
+    /** A smaller pool would queue arrivals while the pools of other loops have idle connections. */
+    private static final int MIN_POOL_SIZE = 16;
 
-    private static final double READ_POOL_SECONDS = 0.005;
-    private static final int SPARE_CONNECTION_COUNT = 8;
     private static final double ROUND_TRIPS_PER_UPDATE = 2.4;
     /** Keeps an event loop about half busy. */
     private static final double ROUND_TRIP_RATE_PER_LOOP = 20_000;
@@ -111,56 +104,29 @@ public final class LoadGenerator {
 
     private void startWorkers(Run run) {
         var sharedBookingId = new AtomicLong();
-        Workload workload = settings.workload();
-        Burst burst = settings.burst();
-        double updateRate = settings.updateRate() / settings.siteCount();
-        double separateSaleRate = updateRate * workload.getSeparateSalePercent() / 100;
-        double firstFreeRate = workload == Workload.FIRST_FREE ? updateRate * FIRST_FREE_SHARE : 0;
-        double readRate = settings.readRate() / settings.siteCount();
-        int updateConnectionCount = settings.updateConnectionCount() > 0
-                ? settings.updateConnectionCount()
-                : sizePool(updateRate * Math.max(1, burst.factor()), UPDATE_POOL_SECONDS);
-        int readConnectionCount = settings.variation().readConnectionCount() > 0
-                ? settings.variation().readConnectionCount()
-                : sizePool(readRate, READ_POOL_SECONDS);
-        for (Endpoint endpoint : settings.endpoints()) {
-            int site = settings.firstSite() + clients.size();
-            var client = settings.isSingleClient()
-                    ? new SiteClient(site, new Connector(endpoint, "bench"), sharedBookingId)
-                    : new SiteClient(site, new Connector(endpoint, "bench-" + site), new AtomicLong());
+        List<Endpoint> readEndpoints = settings.variation().readEndpoints();
+        for (int index = 0; index < settings.endpoints().size(); index++) {
+            int site = settings.firstSite() + index;
+            var client = new SiteClient(site, settings.isSingleClient() ? sharedBookingId : new AtomicLong());
             clients.add(client);
-            startPools(run, client, readRate, Burst.NONE, readConnectionCount, Workload::drawReadType);
-            startPools(run, client, separateSaleRate, burst, updateConnectionCount, _ -> RequestType.SELL_INVENTORY);
-            startPools(
-                    run, client, updateRate - separateSaleRate, burst, updateConnectionCount, workload::drawUpdateType);
-            startPools(
-                    run,
-                    client,
-                    firstFreeRate,
-                    Burst.NONE,
-                    sizePool(firstFreeRate, 2 * UPDATE_POOL_SECONDS),
-                    _ -> RequestType.SELL_FIRST_FREE);
+            String applicationName = settings.isSingleClient() ? "bench" : "bench-" + site;
+            var connector = new Connector(settings.endpoints().get(index), applicationName);
+            var readConnector =
+                    readEndpoints.isEmpty() ? connector : new Connector(readEndpoints.get(index), applicationName);
+            startPools(run, client, readConnector, RequestStream.describeReads(settings));
+            RequestStream.listUpdateStreams(settings).forEach(stream -> startPools(run, client, connector, stream));
         }
     }
 
-    private static int sizePool(double rate, double latencySeconds) {
-        return (int) (rate * latencySeconds) + SPARE_CONNECTION_COUNT;
-    }
-
     /** Splits the rate and the connections among the loops. The sum of their Poisson arrivals is again Poisson. */
-    private void startPools(
-            Run run,
-            SiteClient client,
-            double rate,
-            Burst burst,
-            int connectionCount,
-            Function<RandomGenerator, RequestType> mix) {
-        int poolCount = rate == 0 ? 0 : Math.clamp(connectionCount / SPARE_CONNECTION_COUNT, 1, loops.size());
+    private void startPools(Run run, SiteClient client, Connector connector, RequestStream stream) {
+        int poolCount = stream.rate() == 0 ? 0 : Math.clamp(stream.connectionCount() / MIN_POOL_SIZE, 1, loops.size());
         for (int poolIndex = 0; poolIndex < poolCount; poolIndex++) {
             EventLoop loop = loops.get(loopByPool.size() % loops.size());
-            var pool = new WorkerPool(run, client, new ArrivalSchedule(rate / poolCount, burst, settings), mix);
+            var schedule = new ArrivalSchedule(stream.rate() / poolCount, stream.burst(), settings);
+            var pool = new WorkerPool(run, client, connector, schedule, stream.mix());
             loopByPool.put(pool, loop);
-            for (int index = poolIndex; index < connectionCount; index += poolCount) {
+            for (int index = poolIndex; index < stream.connectionCount(); index += poolCount) {
                 run.connectingWorkerCount.incrementAndGet();
                 workerThreads.add(loop.startThread(new Worker(run, pool, loop)));
             }

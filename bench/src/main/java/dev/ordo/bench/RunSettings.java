@@ -40,18 +40,31 @@ public record RunSettings(
     /**
      * Departures from the defined workload.
      *
+     * @param readEndpoints where each site's reads go, such as a local standby; empty if they go with the updates
      * @param readConnectionCount for each site; 0 derives it from the rate
+     * @param saleConnectionCount for each site; if positive, {@code sell_inventory} has connections of its own
      * @param seatsPerSale the seats and bookings of one {@code sell_seat} transaction
      * @param firstSeatIndex if present, {@code sell_seat} follows a fixed permutation of the seats from this index
      */
-    public record Variation(int readConnectionCount, int seatsPerSale, OptionalLong firstSeatIndex) {
-        public static final Variation NONE = new Variation(0, 1, OptionalLong.empty());
+    public record Variation(
+            List<Endpoint> readEndpoints,
+            int readConnectionCount,
+            int saleConnectionCount,
+            int seatsPerSale,
+            OptionalLong firstSeatIndex) {
+        public static final Variation NONE = new Variation(List.of(), 0, 0, 1, OptionalLong.empty());
 
         public Variation {
-            if (readConnectionCount < 0 || seatsPerSale < 1 || firstSeatIndex.orElse(0) < 0) {
+            if (Math.min(readConnectionCount, saleConnectionCount) < 0
+                    || seatsPerSale < 1
+                    || firstSeatIndex.orElse(0) < 0) {
                 throw new IllegalArgumentException(
-                        "seatsPerSale=%d must be positive, and readConnectionCount=%d and firstSeatIndex=%d not negative"
-                                .formatted(seatsPerSale, readConnectionCount, firstSeatIndex.orElse(0)));
+                        "seatsPerSale=%d must be positive, and readConnectionCount=%d, saleConnectionCount=%d and firstSeatIndex=%d not negative"
+                                .formatted(
+                                        seatsPerSale,
+                                        readConnectionCount,
+                                        saleConnectionCount,
+                                        firstSeatIndex.orElse(0)));
             }
         }
     }
@@ -96,6 +109,10 @@ public record RunSettings(
         if (durationSeconds < 1 || warmUpSeconds < 0 || updateRate < 0 || readRate < 0 || burst.factor() <= 0) {
             throw new IllegalArgumentException(
                     "the duration and the burst factor must be positive, and the warm-up and the rates not negative");
+        }
+        if (!variation.readEndpoints().isEmpty() && variation.readEndpoints().size() != endpoints.size()) {
+            throw new IllegalArgumentException("%d read URLs are given for %d sites; expected one for each site"
+                    .formatted(variation.readEndpoints().size(), endpoints.size()));
         }
         if (hotRowCount < (workload == Workload.REBOOK ? 2 : 1) || hotRowCount > DataSet.HOT_ROW_COUNT) {
             throw new IllegalArgumentException(

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The state that all connections to one site share. */
 final class SiteClient {
     final int site;
-    final Connector connector;
     final Map<RequestType, Statistics> statistics = new EnumMap<>(RequestType.class);
     /** The latest booking acknowledged to this client, which all sites share if they are one client; 0 if none. */
     final AtomicLong acknowledgedBookingId;
@@ -22,9 +21,8 @@ final class SiteClient {
     private final AtomicLong lastCommitNanos = new AtomicLong();
     private final AtomicLong longestStallNanos = new AtomicLong();
 
-    SiteClient(int site, Connector connector, AtomicLong acknowledgedBookingId) {
+    SiteClient(int site, AtomicLong acknowledgedBookingId) {
         this.site = site;
-        this.connector = connector;
         this.acknowledgedBookingId = acknowledgedBookingId;
         for (RequestType type : RequestType.values()) {
             statistics.put(type, new Statistics());

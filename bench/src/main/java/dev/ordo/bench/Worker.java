@@ -2,6 +2,7 @@ package dev.ordo.bench;
 
 import dev.ordo.bench.Statistics.Counter;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,9 @@ final class Worker implements Runnable {
 
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long BASE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A serialization failure, and PostgreSQL's deadlock and lock timeout. */
+    private static final Set<String> ABORT_STATES = Set.of("40001", "40P01", "55P03");
 
     private enum Outcome {
         COMMITTED,
@@ -35,7 +39,7 @@ final class Worker implements Runnable {
         this.run = run;
         this.pool = pool;
         this.client = pool.client;
-        this.connection = new ClientConnection(client.connector, loop);
+        this.connection = new ClientConnection(pool.connector, loop);
         this.updates = new UpdateRequests(run, client);
         this.reads = new ReadRequests(run, client);
     }
@@ -152,12 +156,12 @@ final class Worker implements Runnable {
 
     private Outcome classifyError(SQLException exception) {
         String sqlState = String.valueOf(exception.getSQLState());
-        if (sqlState.equals("40001") || sqlState.equals("40P01") || sqlState.equals("53000")) {
+        if (ABORT_STATES.contains(sqlState) || sqlState.equals("53000")) {
             connection.rollBack();
             return sqlState.equals("53000") ? Outcome.OVERLOADED : Outcome.ABORTED;
         }
         run.recordError(exception);
-        if (sqlState.equals("25006") && !client.connector.endpoint.hasFallbackHosts()) {
+        if (sqlState.equals("25006") && !pool.connector.endpoint.hasFallbackHosts()) {
             // The site refuses updates, and a new connection would reach the same site.
             connection.rollBack();
         } else {

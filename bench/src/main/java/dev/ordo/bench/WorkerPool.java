@@ -22,6 +22,7 @@ final class WorkerPool implements EventLoop.Timer {
     }
 
     final SiteClient client;
+    final Connector connector;
     private final Run run;
     private final ArrivalSchedule schedule;
     private final Function<RandomGenerator, RequestType> mix;
@@ -29,9 +30,15 @@ final class WorkerPool implements EventLoop.Timer {
     private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
     private long nextArrivalNanos;
 
-    WorkerPool(Run run, SiteClient client, ArrivalSchedule schedule, Function<RandomGenerator, RequestType> mix) {
+    WorkerPool(
+            Run run,
+            SiteClient client,
+            Connector connector,
+            ArrivalSchedule schedule,
+            Function<RandomGenerator, RequestType> mix) {
         this.run = run;
         this.client = client;
+        this.connector = connector;
         this.schedule = schedule;
         this.mix = mix;
         this.nextArrivalNanos = schedule.takeNextArrival();

@@ -12,23 +12,19 @@ public enum Workload {
     CLIENT_RMW,
     FIRST_FREE;
 
-    /**
-     * Returns the share of updates that are inventory sales on connections of their own. Those of client-rmw retry
-     * until their deadline, and would otherwise occupy the connections of every other type.
-     */
-    int getSeparateSalePercent() {
-        return this == CLIENT_RMW ? 20 : 0;
+    /** Returns the share of updates that {@link #drawUpdateType} can exclude as inventory sales. */
+    int getSeparableSalePercent() {
+        return this == STORM || this == REBOOK ? 0 : 20;
     }
 
-    /** Draws among the updates that share connections. */
-    RequestType drawUpdateType(RandomGenerator random) {
+    RequestType drawUpdateType(RandomGenerator random, boolean excludesSales) {
         if (this == STORM) {
             return RequestType.SELL_INVENTORY;
         }
         if (this == REBOOK) {
             return RequestType.REBOOK;
         }
-        int percentile = random.nextInt(100 - getSeparateSalePercent());
+        int percentile = random.nextInt(excludesSales ? 100 - getSeparableSalePercent() : 100);
         if (percentile < 75) {
             return percentile < 50 ? RequestType.SELL_SEAT : RequestType.MOVE_VEHICLE;
         }

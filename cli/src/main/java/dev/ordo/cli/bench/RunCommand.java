@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -51,6 +52,19 @@ final class RunCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Update connections a site; 0 derives them from the rate.")
     int updateConnectionCount;
+
+    @Option(
+            names = "--sale-connections",
+            paramLabel = "N",
+            description = "Further connections a site, for sell_inventory alone; 0 shares the others.")
+    int saleConnectionCount;
+
+    @Option(
+            names = "--read-url",
+            paramLabel = "JDBC_URL",
+            description = "Takes the reads of each --url in turn, for a database with standbys.",
+            showDefaultValue = Visibility.NEVER)
+    List<String> readUrls = new ArrayList<>();
 
     @Option(
             names = "--read-connections",
@@ -135,7 +149,11 @@ final class RunCommand implements Callable<Integer> {
                 usesRequestIds,
                 isSingleClient,
                 new RunSettings.Variation(
+                        readUrls.stream()
+                                .map(url -> Endpoint.createWithEnvironmentPassword(url, target.user))
+                                .toList(),
                         readConnectionCount,
+                        saleConnectionCount,
                         seatsPerSale,
                         firstSeatIndex == null ? OptionalLong.empty() : OptionalLong.of(firstSeatIndex)));
         Path file = Files.createDirectories(target.getResultDirectory())

@@ -1,0 +1,56 @@
+package dev.ordo.bench;
+
+import dev.ordo.bench.RunSettings.Burst;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The requests of one site that share connections. {@code rate} is in requests a second, and may be 0. */
+record RequestStream(double rate, Burst burst, int connectionCount, Function<RandomGenerator, RequestType> mix) {
+    /** The first-free workload adds one sale from the train for each 20 other updates. */
+    private static final double FIRST_FREE_SHARE = 0.05;
+    /** By default a stream has the connections that its rate occupies at this mean latency, plus a few. */
+    private static final double UPDATE_LATENCY_SECONDS = 0.25;
+
+    private static final double READ_LATENCY_SECONDS = 0.005;
+    private static final int SPARE_CONNECTION_COUNT = 8;
+
+    static RequestStream describeReads(RunSettings settings) {
+        double rate = settings.readRate() / settings.siteCount();
+        int connectionCount = countConnections(settings.variation().readConnectionCount(), rate, READ_LATENCY_SECONDS);
+        return new RequestStream(rate, Burst.NONE, connectionCount, Workload::drawReadType);
+    }
+
+    static List<RequestStream> listUpdateStreams(RunSettings settings) {
+        Workload workload = settings.workload();
+        Burst burst = settings.burst();
+        double rate = settings.updateRate() / settings.siteCount();
+        double peakRate = rate * Math.max(1, burst.factor());
+        int connectionCount = countConnections(settings.updateConnectionCount(), peakRate, UPDATE_LATENCY_SECONDS);
+        int saleConnectionCount = settings.variation().saleConnectionCount();
+        // The sales of client-rmw retry until their deadline, and would occupy the connections of every other type.
+        boolean separatesSales = workload == Workload.CLIENT_RMW || saleConnectionCount > 0;
+        double saleRate = separatesSales ? rate * workload.getSeparableSalePercent() / 100 : 0;
+        double firstFreeRate = workload == Workload.FIRST_FREE ? rate * FIRST_FREE_SHARE : 0;
+        return List.of(
+                new RequestStream(
+                        rate - saleRate,
+                        burst,
+                        connectionCount,
+                        random -> workload.drawUpdateType(random, separatesSales)),
+                new RequestStream(
+                        saleRate,
+                        burst,
+                        saleConnectionCount > 0 ? saleConnectionCount : connectionCount,
+                        _ -> RequestType.SELL_INVENTORY),
+                new RequestStream(
+                        firstFreeRate,
+                        Burst.NONE,
+                        countConnections(0, firstFreeRate, 2 * UPDATE_LATENCY_SECONDS),
+                        _ -> RequestType.SELL_FIRST_FREE));
+    }
+
+    private static int countConnections(int requestedCount, double rate, double latencySeconds) {
+        return requestedCount > 0 ? requestedCount : (int) (rate * latencySeconds) + SPARE_CONNECTION_COUNT;
+    }
+}
