@@ -11,11 +11,22 @@ therefore cannot be one transaction, but PostgreSQL's COPY is atomic.
 | --- | --- |
 | Refuse past the limit, with a setting that allows parts | A plain `psql -f dump.sql` of a large table fails after sending hundreds of megabytes |
 | Always commit in small parts | An everyday load with one bad row leaves half of its rows |
-| Stage the rows under a hidden storage id and swap it in | Atomic at any size, but only for an empty table that nobody else writes. Not built |
+| Stage the rows under a hidden storage id and swap it in | Atomic at any size, but only for an empty table that nobody else writes |
 | Atomic up to a threshold, in parts beyond it | A large load can fail halfway |
 
-We chose the last. The switch to parts sends a warning, and an error says how many rows and lines are committed. A
-transaction block, a request id or `ordo.atomic_copy` keeps the load atomic or refuses it.
+The first release chose the last, with a warning. That is a wrong result by default: drivers do not show warnings, a
+loader that retries after an error duplicates rows in a table without a key, and readers see half a table. The default
+is now staging where it applies and refusal past the limit elsewhere; parts remain as `ordo.atomic_copy = off`.
+
+The size of a load is unknown when it starts, and by the threshold 32 MiB of rows are already keyed by the table's storage
+ids. Rather than rewrite them, the first part gives the *table* new, empty storage, so that the old ids become the hidden
+ones. Small loads thus pay no catalog change. A foreign key rules staging out, because a parent row could be deleted
+between two parts and the last part cannot check them all; pg_dump adds foreign keys after the data.
+
+The start and the end of a staged load change the catalog, which conflicts with every other COPY in flight, so parallel
+loads of different tables would abort each other. Each part therefore keeps its encoded rows and repeats itself after
+40001. A failed load is not undone by its session, which may be dead: it is invisible and blocks nothing, so expiry, or the
+next DDL or load on the table, removes it.
 
 The first threshold counted only bytes. 32 MiB of narrow rows can be over the engine's limit of 1,500,000 keys, so
 parts are cut by key count too.

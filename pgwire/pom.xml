@@ -31,6 +31,13 @@
       <artifactId>scram-common</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.ordo</groupId>
+      <artifactId>ordo-engine</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <scope>test</scope>

@@ -105,6 +105,11 @@ public final class Engine implements AutoCloseable {
         return site.sqlEngine;
     }
 
+    /** Returns the highest version that all sites implement. */
+    public int getClusterVersion() {
+        return site.stateMachine.getClusterVersion();
+    }
+
     /** Returns the latest catalog, even at a cut-off site. After a change of the catalog it may read the disk. */
     public Catalog getCatalog() {
         return site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);

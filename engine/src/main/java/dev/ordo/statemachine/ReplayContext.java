@@ -5,7 +5,9 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.WorkBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,12 @@ final class ReplayContext implements ExecutionContext {
         }
     }
 
+    /** About a million small expression nodes, or 32 MiB of values processed. */
+    private static final long MAX_WORK_UNITS = 32 << 20;
+
     private final long transactionTimestamp;
+    private final int clusterVersion;
+    private final WorkBudget workBudget = new WorkBudget(MAX_WORK_UNITS);
     private StatementDefinition.@Nullable Fields definition;
     private long[] capturedValues = {};
 
@@ -31,7 +38,8 @@ final class ReplayContext implements ExecutionContext {
     private @Nullable DeferredConstraints deferredConstraints;
     private long chargedRowCount;
 
-    ReplayContext(long transactionTimestamp) {
+    ReplayContext(long transactionTimestamp, int clusterVersion) {
+        this.clusterVersion = clusterVersion;
 
         this.transactionTimestamp = transactionTimestamp;
     }
@@ -129,6 +137,23 @@ final class ReplayContext implements ExecutionContext {
         chargedRowCount += rowCount;
         if (chargedRowCount > Replayer.MAX_ROW_COUNT) {
             throw new Abort("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
+        }
+    }
+
+    @Override
+    public int getSemanticsVersion() {
+        return Math.min(clusterVersion, SemanticsVersion.LATEST);
+    }
+
+    @Override
+    public boolean hasWorkBudget() {
+        return clusterVersion >= SemanticsVersion.WORK_BUDGET;
+    }
+
+    @Override
+    public void chargeBudget(long units) {
+        if (hasWorkBudget() && !workBudget.tryCharge(units)) {
+            throw new Abort("replay exceeds maxWorkUnits=" + MAX_WORK_UNITS);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,11 @@ public final class Replayer {
     private final SqlEngine sqlEngine;
     private final StatementDictionary dictionary;
 
-    Replayer(SqlEngine sqlEngine, StatementDictionary dictionary) {
+    /** The version at the entry being applied. Another thread may see an older one, so its replay is only a prediction. */
+    private final IntSupplier clusterVersion;
+
+    Replayer(SqlEngine sqlEngine, StatementDictionary dictionary, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.sqlEngine = sqlEngine;
         this.dictionary = dictionary;
     }
@@ -80,7 +85,7 @@ public final class Replayer {
             }
             String text = definition.getFields().text();
             int firstWriteIndex = execution.transaction.getWriteCount();
-            execution.context = new ReplayContext(commit.timestamp());
+            execution.context = new ReplayContext(commit.timestamp(), clusterVersion.getAsInt());
             try {
                 execution.executeStep(invocation);
             } catch (ReplayContext.Abort | SqlException e) {
@@ -145,7 +150,7 @@ public final class Replayer {
         Execution(Message.Commit commit, BufferedTransaction transaction) {
             this.commit = commit;
             this.transaction = transaction;
-            this.context = new ReplayContext(commit.timestamp());
+            this.context = new ReplayContext(commit.timestamp(), clusterVersion.getAsInt());
         }
 
         Outcome replaySteps(@Nullable Read[] changedReads) {

@@ -53,7 +53,7 @@ public final class StateMachine {
         this.storedOrderState = readOrderState(writer);
         this.record = ClusterRecord.read(writer, ReadMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
-        this.replayer = new Replayer(sqlEngine, dictionary);
+        this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
         this.transactions = new TransactionProcessor(writer, record, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();

@@ -72,7 +72,7 @@ class SiteProtectionTest {
                 .formatted(expression));
         rival.run("UPDATE counters SET value = 500");
 
-        assertThat(catchError(client::commit).detail()).contains("maxRowCount");
+        assertThat(catchError(client::commit).detail()).containsPattern("replay exceeds (maxRowCount|maxWorkUnits)");
     }
 
     @Test

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param ioThreadCount the event loops, which also run short statements
  * @param workerThreadCount the threads for statements that read from disk; a long statement gets an extra one
  * @param authenticationTimeout a connection that has not authenticated within this time is closed
+ * @param mockSaltKey a lasting secret that all sites share. It derives the SCRAM salt of an unknown user, which like a
+ *     real salt must not differ between sites or restarts
  */
 public record PgServerConfig(
         InetSocketAddress address,
@@ -24,7 +26,8 @@ public record PgServerConfig(
         int maxMessageBytes,
         int ioThreadCount,
         int workerThreadCount,
-        Duration authenticationTimeout) {
+        Duration authenticationTimeout,
+        byte[] mockSaltKey) {
     public static final int DEFAULT_MAX_CONNECTIONS = 20_000;
     public static final int DEFAULT_MAX_MESSAGE_BYTES = 16 << 20;
     public static final int DEFAULT_WORKER_THREAD_COUNT = 64;
@@ -35,17 +38,5 @@ public record PgServerConfig(
             throw new IllegalArgumentException(
                     "a client listener on non-loopback address=%s requires TLS".formatted(address));
         }
-    }
-
-    /** Returns the default limits, with one event loop for every two processors. */
-    public static PgServerConfig withDefaults(InetSocketAddress address, @Nullable SslContext tlsContext) {
-        return new PgServerConfig(
-                address,
-                tlsContext,
-                DEFAULT_MAX_CONNECTIONS,
-                DEFAULT_MAX_MESSAGE_BYTES,
-                Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
-                DEFAULT_WORKER_THREAD_COUNT,
-                DEFAULT_AUTHENTICATION_TIMEOUT);
     }
 }

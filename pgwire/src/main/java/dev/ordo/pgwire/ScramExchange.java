@@ -25,7 +25,6 @@ final class ScramExchange {
     private static final int KEY_BYTES = 32;
     private static final int NONCE_LENGTH = 24;
     private static final SecureRandom RANDOM = new SecureRandom();
-    private static final byte[] MOCK_SALT_KEY = ScramFunctions.salt(KEY_BYTES, RANDOM);
 
     private final ScramVerifier verifier;
     private final byte @Nullable [] channelBindingData;
@@ -39,13 +38,17 @@ final class ScramExchange {
      *     and random keys, so that an unknown user is indistinguishable from a wrong password
      * @param channelBindingData the hash of the server's certificate, or null without TLS
      */
-    ScramExchange(String userName, @Nullable ScramVerifier verifier, byte @Nullable [] channelBindingData) {
-        this.verifier = verifier != null ? verifier : createMockVerifier(userName);
+    ScramExchange(
+            String userName,
+            @Nullable ScramVerifier verifier,
+            byte[] mockSaltKey,
+            byte @Nullable [] channelBindingData) {
+        this.verifier = verifier != null ? verifier : createMockVerifier(userName, mockSaltKey);
         this.channelBindingData = channelBindingData;
     }
 
-    private static ScramVerifier createMockVerifier(String userName) {
-        byte[] userDigest = ScramFunctions.hmac(SCRAM_SHA_256, MOCK_SALT_KEY, userName.getBytes(UTF_8));
+    private static ScramVerifier createMockVerifier(String userName, byte[] mockSaltKey) {
+        byte[] userDigest = ScramFunctions.hmac(SCRAM_SHA_256, mockSaltKey, userName.getBytes(UTF_8));
         return new ScramVerifier(
                 ScramVerifier.ITERATION_COUNT,
                 Arrays.copyOf(userDigest, ScramVerifier.SALT_BYTES),

@@ -138,7 +138,11 @@ final class StartupHandler extends ConnectionHandler {
         if (version != PROTOCOL_3_0 || !protocolOptions.isEmpty()) {
             writer.writeNegotiateProtocolVersion(PROTOCOL_3_0, protocolOptions);
         }
-        exchange = new ScramExchange(userName, server.sessionFactory.findVerifier(userName), getChannelBindingData());
+        exchange = new ScramExchange(
+                userName,
+                server.sessionFactory.findVerifier(userName),
+                server.config.mockSaltKey(),
+                getChannelBindingData());
         writer.writeSaslMechanisms(exchange.getMechanisms());
     }
 

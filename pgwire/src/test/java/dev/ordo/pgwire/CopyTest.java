@@ -19,8 +19,6 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 class CopyTest extends ServerFixture {
-    private static final int LARGE_ROW_COUNT = 50;
-
     @BeforeEach
     void createTable() throws IOException {
         client.queryRows("CREATE TABLE notes (id int PRIMARY KEY, body text)");
@@ -133,30 +131,5 @@ class CopyTest extends ServerFixture {
                     .isEqualTo(30_000);
         }
         assertThat(readNotes()).isEqualTo(expectedRows);
-    }
-
-    private List<String> copyLargeRowsAndABadRow() throws IOException {
-        client.add('Q', "COPY notes FROM STDIN").readUntil("G");
-        for (int id = 1; id <= LARGE_ROW_COUNT; id++) {
-            client.copyData(id + "\t" + "x".repeat(1 << 20) + "\n").send();
-        }
-        return client.copyData("bad\trow\n").add('c').readUntilReady();
-    }
-
-    @Test
-    void largeLoadCommitsInPartsAndItsErrorSaysHowMany() throws IOException {
-        assertThat(copyLargeRowsAndABadRow()).containsExactly("N:01000", "E:22P02", "Z:I");
-        String detail = client.lastReport.get('D');
-        String rowCount = client.queryRows("SELECT count(*) FROM notes").getFirst();
-        assertThat(Integer.parseInt(rowCount)).isBetween(32, LARGE_ROW_COUNT);
-        assertThat(detail).isEqualTo("The first %1$s rows, through the row at line %1$s, are committed.", rowCount);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"SET ordo.atomic_copy = on", "BEGIN"})
-    void largeLoadIsAtomicOnRequest(String statement) throws IOException {
-        client.queryRows(statement);
-        assertThat(copyLargeRowsAndABadRow()).startsWith("E:22P02");
-        assertThat(otherClient.queryRows("SELECT count(*) FROM notes")).containsExactly("0");
     }
 }

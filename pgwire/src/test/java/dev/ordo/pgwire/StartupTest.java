@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
 import dev.ordo.session.client.ClientSessionFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,6 +19,9 @@ import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -115,7 +119,7 @@ class StartupTest {
             }
         };
         ServerState state = new ServerState(
-                PgServerConfig.withDefaults(REMOTE_ADDRESS, tlsContext),
+                TestServer.createConfig(REMOTE_ADDRESS, tlsContext, 1, Duration.ofMinutes(1), new byte[] {1}),
                 new ClientSessionFactory(server.engine.getEngine()),
                 Runnable::run);
         channel.pipeline().addLast(new StartupHandler(state, channel));
@@ -124,7 +128,8 @@ class StartupTest {
         assertThat(channel.<ByteBuf>readOutbound().toString(StandardCharsets.UTF_8))
                 .contains("28000", "requires TLS");
         assertThat(channel.isOpen()).isFalse();
-        assertThatThrownBy(() -> PgServerConfig.withDefaults(REMOTE_ADDRESS, null))
+        assertThatThrownBy(
+                        () -> TestServer.createConfig(REMOTE_ADDRESS, null, 1, Duration.ofMinutes(1), new byte[] {1}))
                 .hasMessageContaining("TLS");
     }
 
@@ -154,5 +159,26 @@ class StartupTest {
                 WireClient silent = strictServer.openSocket()) {
             assertThat(silent.readMessage()).isEqualTo("EOF");
         }
+    }
+
+    @Test
+    void saltOfUnknownUserDependsOnlyOnNameAndSharedKey() {
+        String salt = getMockSalt("nobody", 1);
+        assertThat(salt)
+                .isEqualTo("s="
+                        + Base64.getEncoder()
+                                .encodeToString(Arrays.copyOf(
+                                        Hashing.hmacSha256(new byte[] {1})
+                                                .hashString("nobody", StandardCharsets.UTF_8)
+                                                .asBytes(),
+                                        16)));
+        assertThat(List.of(getMockSalt("nobody", 2), getMockSalt("somebody", 1)))
+                .doesNotContain(salt);
+    }
+
+    private static String getMockSalt(String userName, int key) {
+        return new ScramExchange(userName, null, new byte[] {(byte) key}, null)
+                .handleClientFirst("SCRAM-SHA-256", "n,,n=,r=nonce")
+                .split(",", -1)[1];
     }
 }

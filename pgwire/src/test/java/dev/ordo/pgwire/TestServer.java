@@ -27,9 +27,19 @@ final class TestServer implements AutoCloseable {
     TestServer(SslContext tlsContext, int maxConnections, Duration authenticationTimeout) throws IOException {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = PgServer.start(
-                new PgServerConfig(address, tlsContext, maxConnections, MAX_MESSAGE_BYTES, 1, 2, authenticationTimeout),
+                createConfig(address, tlsContext, maxConnections, authenticationTimeout, new byte[] {1}),
                 new ClientSessionFactory(engine.getEngine()),
                 () -> false);
+    }
+
+    static PgServerConfig createConfig(
+            InetSocketAddress address,
+            SslContext tlsContext,
+            int maxConnections,
+            Duration authenticationTimeout,
+            byte[] mockSaltKey) {
+        return new PgServerConfig(
+                address, tlsContext, maxConnections, MAX_MESSAGE_BYTES, 1, 2, authenticationTimeout, mockSaltKey);
     }
 
     /** Opens a socket and sends nothing. */

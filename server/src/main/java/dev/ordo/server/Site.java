@@ -27,6 +27,7 @@ import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreOptions;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -193,7 +194,8 @@ final class Site implements SiteMonitor.Source {
                 PgServerConfig.DEFAULT_MAX_MESSAGE_BYTES,
                 Math.max(1, configuration.getCpuCount() / 2),
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
-                PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT);
+                PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
+                configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8));
     }
 
     private boolean isCatchingUp() {

@@ -39,6 +39,11 @@ public interface ExecutionContext extends FunctionContext {
      */
     void chargeRows(int rowCount);
 
+    /** Returns whether every expression has to pass the work of processing its value to {@link #chargeBudget}. */
+    default boolean hasWorkBudget() {
+        return false;
+    }
+
     /**
      * Reports that the memory that the statement holds has reached byteCount more than ever before, in steps of at least 1
      * MiB. Throws if the site cannot spare it. The memory is free again when the statement's result is closed.

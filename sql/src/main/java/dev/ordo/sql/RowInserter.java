@@ -8,6 +8,11 @@ public interface RowInserter {
     /** Returns the columns that {@link #insertRow} takes. */
     List<ResultColumn> getColumns();
 
+    int getTableOid();
+
+    /** Returns whether a column's default calls a function that may write to other tables. */
+    boolean hasSideEffects();
+
     /** Inserts a row. The inserter applies the columns' type modifiers, and does not keep values. */
     void insertRow(@Nullable Object[] values);
 

@@ -41,7 +41,7 @@ final class CopyCommands {
                 startCopyOut(copy, portal, mode);
                 return null;
             }
-            load = new CopyLoad(copy, context, block, mode);
+            load = new CopyLoad(copy, context, block, portal.isAloneInTransaction, mode);
         }
         Suspension suspension = load.run(mode);
         if (suspension == null) {
@@ -59,7 +59,7 @@ final class CopyCommands {
     /** Abandons the running COPY FROM, if any, and adds to {@code error} what it has committed. */
     void abort(SqlException error) {
         if (load != null) {
-            load.describeCommittedRows(error);
+            load.describeFailure(error);
             load = null;
         }
     }

@@ -18,6 +18,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.SemanticsVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -224,8 +225,14 @@ final class SchemaChangeCommands {
         removeChange(change);
     }
 
-    /** Cancels the change with {@code oid} if it still exists, or all expired ones if {@code oid} is 0. */
+    /** Cancels the change with {@code oid}, or all expired ones if {@code oid} is 0. */
     void cancel(int oid) {
+        if (oid != 0
+                && !(context.getCatalog().findObject(oid) instanceof SchemaChange)
+                && context.execution.getSemanticsVersion() >= SemanticsVersion.STAGED_LOAD) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "schema change " + oid + " does not exist")
+                    .withHint("The view ordo_schema_changes lists the unfinished changes.");
+        }
         for (SchemaChange change : context.getCatalog().getObjects(SchemaChange.class)) {
             if (oid == 0 && isExpired(change)) {
                 undo(change);
@@ -240,10 +247,10 @@ final class SchemaChangeCommands {
         getChangesOn(tableOid).forEach(this::undo);
     }
 
-    /** Returns the current {@code table} after cancelling an expired change on it, and throws 55006 for a live one. */
+    /** Returns the current {@code table} after cancelling a load or an expired change on it, and throws 55006 for a live one. */
     Table requireNoChange(Table table) {
         for (SchemaChange change : getChangesOn(table.oid())) {
-            if (!isExpired(change)) {
+            if (!change.isLoad() && !isExpired(change)) {
                 throw new SqlException(
                                 SqlState.OBJECT_IN_USE,
                                 "schema change %d is in progress on table \"%s\"".formatted(change.oid(), table.name()))
@@ -254,7 +261,7 @@ final class SchemaChangeCommands {
         return context.getTable(table.oid());
     }
 
-    private List<SchemaChange> getChangesOn(int tableOid) {
+    List<SchemaChange> getChangesOn(int tableOid) {
         return context.getCatalog().getObjects(SchemaChange.class).stream()
                 .filter(change -> change.tableOid() == tableOid)
                 .toList();
@@ -262,7 +269,7 @@ final class SchemaChangeCommands {
 
     private boolean isExpired(SchemaChange change) {
         return SchemaChangeProgress.read(context.transaction, change)
-                .isExpired(context.execution.getTransactionTimestamp());
+                .isExpired(change, context.execution.getTransactionTimestamp());
     }
 
     private void undo(SchemaChange change) {
@@ -274,7 +281,10 @@ final class SchemaChangeCommands {
         removeChange(change);
     }
 
-    private void removeChange(SchemaChange change) {
+    void removeChange(SchemaChange change) {
+        if (change.stagedStorageIds() != null) {
+            change.stagedStorageIds().stream().distinct().forEach(context.support::deleteStorage);
+        }
         context.transaction.delete(CatalogKeys.encodeProgressKey(change.oid()));
         context.editor.remove(change.oid());
     }

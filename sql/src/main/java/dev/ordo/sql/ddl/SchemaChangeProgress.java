@@ -20,6 +20,9 @@ record SchemaChangeProgress(
     /** A change without a step for this long is abandoned, and anyone may cancel it. */
     private static final long EXPIRY_MICROS = TimeUnit.SECONDS.toMicros(20);
 
+    /** A load proceeds at its client's pace, and an abandoned one blocks nothing. */
+    private static final long LOAD_EXPIRY_MICROS = TimeUnit.MINUTES.toMicros(10);
+
     static SchemaChangeProgress createInitial(long timestampMicros) {
         return new SchemaChangeProgress(timestampMicros, false, null, null);
     }
@@ -49,7 +52,7 @@ record SchemaChangeProgress(
         transaction.put(CatalogKeys.encodeProgressKey(change.oid()), buffer.array());
     }
 
-    boolean isExpired(long nowMicros) {
-        return nowMicros - updatedAtMicros > EXPIRY_MICROS;
+    boolean isExpired(SchemaChange change, long nowMicros) {
+        return nowMicros - updatedAtMicros > (change.isLoad() ? LOAD_EXPIRY_MICROS : EXPIRY_MICROS);
     }
 }

@@ -37,7 +37,7 @@ final class TableStorage {
         deleteStorage(table);
     }
 
-    private Table allocateStorage(Table table) {
+    Table allocateStorage(Table table) {
         int storageId = context.editor.allocateStorageId();
         List<Index> indexes = table.indexes().stream()
                 .map(index ->

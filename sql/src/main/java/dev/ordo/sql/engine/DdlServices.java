@@ -43,7 +43,7 @@ final class DdlServices implements DdlSupport {
     /** Returns the environment of catalog, and makes the execution see the statement's changes so far. */
     private Environment getEnvironment(Catalog catalog) {
         execution.reloadCatalog();
-        return engine.getPlans().createEnvironment(catalog);
+        return engine.getPlans().createEnvironment(catalog, execution);
     }
 
     private StatementPlanner createPlanner(Catalog catalog) {

@@ -93,25 +93,27 @@ final class PlanCache implements StatementRunner {
                 .extend(SystemFunctions.DEFINITIONS);
     }
 
-    Environment getEnvironment(Catalog catalog) {
-        return getGeneration(catalog).environment;
+    Environment getEnvironment(Execution execution) {
+        return getGeneration(execution).environment;
     }
 
     /** Creates an environment that is not cached, for a catalog in the middle of a DDL statement. */
-    Environment createEnvironment(Catalog catalog) {
-        return new Environment(catalog, functions, siteObjects);
+    Environment createEnvironment(Catalog catalog, Execution execution) {
+        return new Environment(catalog, functions, siteObjects, execution.getSemanticsVersion());
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private Generation getGeneration(Catalog catalog) {
+    private Generation getGeneration(Execution execution) {
         List<Generation> known = generations;
         for (int i = 0; i < known.size(); i++) {
-            if (known.get(i).environment.getCatalog() == catalog) {
+            Environment environment = known.get(i).environment;
+            if (environment.getCatalog() == execution.getCatalog()
+                    && environment.getSemanticsVersion() == execution.getSemanticsVersion()) {
                 return known.get(i);
             }
         }
         Generation generation = new Generation(
-                createEnvironment(catalog),
+                createEnvironment(execution.getCatalog(), execution),
                 createCache(),
                 createCache(),
                 Caffeine.newBuilder()
@@ -134,7 +136,7 @@ final class PlanCache implements StatementRunner {
     }
 
     CachedStatement getStatement(String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
-        Generation generation = getGeneration(execution.getCatalog());
+        Generation generation = getGeneration(execution);
         CachedStatement statement = generation.statements.getIfPresent(
                 new Key(text, declaredTypes, execution.getRoleName(), execution.getSearchPath()));
         if (statement == null && declaredTypes.isEmpty()) {
@@ -227,7 +229,7 @@ final class PlanCache implements StatementRunner {
 
     private StatementPlanner createPlanner(
             List<SqlType> parameterTypes, @Nullable Variables variables, Execution execution) {
-        return new StatementPlanner(getEnvironment(execution.getCatalog()), execution, parameterTypes, variables);
+        return new StatementPlanner(getEnvironment(execution), execution, parameterTypes, variables);
     }
 
     /** Plans statement without caching it. */
@@ -267,7 +269,7 @@ final class PlanCache implements StatementRunner {
         Catalog catalog = execution.getCatalog();
         // The calling statement may have replaced or dropped the routine since it was planned.
         CompiledRoutine compiled = routine.equals(catalog.findObject(routine.oid()))
-                ? getGeneration(catalog)
+                ? getGeneration(execution)
                         .routines
                         .get(
                                 new RoutineKey(routine.oid(), execution.getRoleName(), execution.getSearchPath()),

@@ -9,6 +9,7 @@ import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -55,8 +56,25 @@ public final class SqlEngine {
     public RowInserter openInserter(
             QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        return new StatementPlanner(plans.getEnvironment(execution.getCatalog()), execution, List.of(), null)
-                .openInserter(table, columnNames, execution);
+        return createPlanner(execution).openInserter(table, columnNames, execution);
+    }
+
+    /** As {@link #openInserter}, for the next transaction of the staged load with loadOid. */
+    public RowInserter openStagedInserter(
+            int loadOid, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
+        Table table = getStagedLoads(transaction, context).resume(loadOid);
+        Execution execution = createExecution(transaction, context);
+        return createPlanner(execution).openInserter(table, columnNames, execution);
+    }
+
+    /** Returns the commands that begin and finish a load of several transactions. */
+    public StagedLoads getStagedLoads(KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        return new StagedLoads(execution.getCatalog(), transaction, execution, new DdlServices(this, execution));
+    }
+
+    private StatementPlanner createPlanner(Execution execution) {
+        return new StatementPlanner(plans.getEnvironment(execution), execution, List.of(), null);
     }
 
     /**
@@ -68,7 +86,7 @@ public final class SqlEngine {
             return;
         }
         Execution execution = createExecution(transaction, context);
-        Environment environment = plans.getEnvironment(execution.getCatalog());
+        Environment environment = plans.getEnvironment(execution);
         for (DeferredConstraints.Check check : context.getDeferredConstraints().getChecks()) {
             ForeignKeyLink link = execution.getCatalog().findObject(check.tableOid()) instanceof Table table
                     ? environment.getWriter(table).findForeignKey(check.foreignKeyOid())

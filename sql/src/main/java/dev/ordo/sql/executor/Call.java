@@ -7,10 +7,15 @@ import dev.ordo.sql.function.Volatility;
 import dev.ordo.sql.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a scalar function or of an operator. */
 public final class Call extends Scalar {
+    /** The built-in functions whose time does not depend on the size of their first argument, unless it is json. */
+    private static final Set<String> ACCESSOR_NAMES =
+            Set.of("->", "->>", "#>", "#>>", "array_length", "array_lower", "array_upper", "cardinality");
+
     private final ResolvedFunction function;
     private final FunctionBody.Scalar body;
     private final FunctionBody.@Nullable Binary binaryBody;
@@ -18,6 +23,7 @@ public final class Call extends Scalar {
     private final boolean readsSnapshot;
     private final boolean mayBeLarge;
     private final boolean hasStringArgument;
+    private final boolean isAccessor;
 
     public Call(ResolvedFunction function, List<Scalar> arguments) {
         super(
@@ -33,6 +39,9 @@ public final class Call extends Scalar {
         this.body = (FunctionBody.Scalar) function.body();
         this.readsSnapshot = RoutineBody.readsSnapshot(function);
         this.isStrict = function.definition().isStrict();
+        this.isAccessor = ACCESSOR_NAMES.contains(getName())
+                && !(body instanceof RoutineBody)
+                && arguments.getFirst().getType().kind() != TypeKind.JSON;
         this.binaryBody = body instanceof FunctionBody.Binary binary && isStrict ? binary : null;
     }
 
@@ -51,7 +60,8 @@ public final class Call extends Scalar {
     }
 
     @Override
-    public @Nullable Object evaluate(Frame frame) {
+    @Nullable
+    Object compute(Frame frame) {
         Object result = invoke(frame);
         if (mayBeLarge && result != null) {
             frame.execution.chargeTransientValue(result);
@@ -61,7 +71,7 @@ public final class Call extends Scalar {
 
     private @Nullable Object invoke(Frame frame) {
         if (binaryBody != null) {
-            Object left = operands[0].evaluate(frame);
+            Object left = evaluateOperand(0, frame);
             Object right = operands[1].evaluate(frame);
             if (left == null || right == null) {
                 return null;
@@ -71,7 +81,10 @@ public final class Call extends Scalar {
             }
             return binaryBody.applyBinary(frame.execution, left, right);
         }
-        @Nullable Object[] arguments = frame.evaluateAll(operands);
+        @Nullable Object[] arguments = new Object[operands.length];
+        for (int i = 0; i < arguments.length; i++) {
+            arguments[i] = evaluateOperand(i, frame);
+        }
         for (int i = 0; hasStringArgument && i < arguments.length; i++) {
             frame.execution.chargeWork(estimateWork(arguments[i]));
         }
@@ -80,7 +93,11 @@ public final class Call extends Scalar {
                 : apply(frame.execution, arguments);
     }
 
-    /** Returns the work of processing value once. Arithmetic takes about quadratic time in the number of digits. */
+    private @Nullable Object evaluateOperand(int index, Frame frame) {
+        return isAccessor && index == 0 ? operands[0].compute(frame) : operands[index].evaluate(frame);
+    }
+
+    /** Returns the part of the work on value that counts as rows, so that a first execution notices it too. */
     private static long estimateWork(@Nullable Object value) {
         return switch (value) {
             case String text -> text.length();

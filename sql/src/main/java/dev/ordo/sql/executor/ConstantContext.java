@@ -2,21 +2,65 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.WorkBudget;
+import org.jspecify.annotations.Nullable;
 
 /** The context of computations that cannot depend on a session, such as the folding of immutable functions. */
-public enum ConstantContext implements FunctionContext {
-    INSTANCE(SqlTimeZone.UTC),
-    /** A result that differs between the two contexts depends on the time zone. */
-    OTHER_TIME_ZONE(SqlTimeZone.ofOffset(-43_020));
+public final class ConstantContext implements FunctionContext {
+    public static final ConstantContext INSTANCE =
+            new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, SemanticsVersion.LATEST);
 
+    private static final SqlTimeZone OTHER_TIME_ZONE = SqlTimeZone.ofOffset(-43_020);
     private static final int MAX_VALUE_BYTES = 1 << 20;
 
-    @SuppressWarnings("ImmutableEnumChecker")
-    private final SqlTimeZone timeZone;
+    /** A smaller charge is in proportion to the statement's text, so it needs no budget. */
+    private static final int FREE_UNITS = 512;
 
-    ConstantContext(SqlTimeZone timeZone) {
+    private final SqlTimeZone timeZone;
+    private final @Nullable WorkBudget budget;
+    private final long maxResultBytes;
+    private final int semanticsVersion;
+
+    private ConstantContext(
+            SqlTimeZone timeZone, @Nullable WorkBudget budget, long maxResultBytes, int semanticsVersion) {
         this.timeZone = timeZone;
+        this.budget = budget;
+        this.maxResultBytes = maxResultBytes;
+        this.semanticsVersion = semanticsVersion;
+    }
+
+    /**
+     * Creates the context of one folding. It raises 0A000, which leaves the expression to the execution, past budget or
+     * for a result that is more than 1 MiB larger than allowedResultBytes.
+     */
+    public static ConstantContext createForFolding(WorkBudget budget, long allowedResultBytes, int semanticsVersion) {
+        return semanticsVersion >= SemanticsVersion.WORK_BUDGET
+                ? new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, semanticsVersion)
+                : new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, semanticsVersion);
+    }
+
+    /** A result that differs between this context and the returned one depends on the time zone. */
+    public ConstantContext withOtherTimeZone() {
+        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, semanticsVersion);
+    }
+
+    @Override
+    public int getSemanticsVersion() {
+        return semanticsVersion;
+    }
+
+    @Override
+    public void chargeWork(long units) {
+        chargeBudget(units);
+    }
+
+    @Override
+    public void chargeBudget(long units) {
+        if (budget != null && units > FREE_UNITS && !budget.tryCharge(units)) {
+            throw SqlException.unsupported("workUnits=" + units + " in a constant");
+        }
     }
 
     @Override
@@ -49,6 +93,13 @@ public enum ConstantContext implements FunctionContext {
     public void reserveValue(long byteCount) {
         if (byteCount > MAX_VALUE_BYTES) {
             throw SqlException.unsupported("computing byteCount=" + byteCount + " in a constant");
+        }
+    }
+
+    @Override
+    public void reserveResult(long byteCount) {
+        if (byteCount > maxResultBytes) {
+            reserveValue(byteCount);
         }
     }
 

@@ -59,7 +59,8 @@ public final class Construct extends Scalar {
     }
 
     @Override
-    public @Nullable Object evaluate(Frame frame) {
+    @Nullable
+    Object compute(Frame frame) {
         return evaluator.evaluate(operands, frame);
     }
 
@@ -240,7 +241,7 @@ public final class Construct extends Scalar {
     public static Scalar createFieldSelection(Scalar record, int fieldIndex) {
         SqlType.Field field = record.getType().fields().get(fieldIndex);
         return create("." + field.name() + "#" + fieldIndex, field.type(), List.of(record), (operands, frame) -> {
-            Object value = operands[0].evaluate(frame);
+            Object value = operands[0].compute(frame);
             return value == null ? null : Values.asList(value).get(fieldIndex);
         });
     }
@@ -248,7 +249,7 @@ public final class Construct extends Scalar {
     public static Scalar createSubscript(Scalar array, Scalar subscript) {
         int lowerBound = array.getType().lowerBound();
         return create("SUBSCRIPT", array.getType().elementType(), List.of(array, subscript), (operands, frame) -> {
-            Object value = operands[0].evaluate(frame);
+            Object value = operands[0].compute(frame);
             if (value == null || !(operands[1].evaluate(frame) instanceof Long index)) {
                 return null;
             }

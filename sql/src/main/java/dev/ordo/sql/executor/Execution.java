@@ -12,9 +12,11 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
+import dev.ordo.sql.type.WorkBudget;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that a top-level statement shares with the functions and statements that it invokes. */
 public final class Execution implements CatalogContext, ExecutionContext {
-    /** The most memory that the sorts, hash tables and held results of a statement may use, by estimate. */
-    public static final long MAX_MEMORY_BYTES = 256L << 20;
 
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
     public static final int MAX_DEPTH = 2000;
@@ -38,6 +38,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private final StatementRunner runner;
     private final CatalogStore catalogStore;
     private final ExecutionContext context;
+    private final boolean hasWorkBudget;
+    private final int semanticsVersion;
     private KeyValueTransaction transaction;
     private Catalog catalog;
     private String sessionRoleName;
@@ -72,6 +74,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.catalogStore = catalogStore;
         this.transaction = transaction;
         this.context = context;
+        this.hasWorkBudget = context.hasWorkBudget();
+        this.semanticsVersion = context.getSemanticsVersion();
         this.catalog = catalogStore.load(transaction);
         context.checkRole(catalog);
         this.sessionRoleName = context.getRoleName();
@@ -208,7 +212,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     void chargeTransientValue(Object value) {
         transientBytes += Values.estimateSize(value);
-        checkMemory(transientBytes);
+        Values.checkMemory(transientBytes);
         reserveValue(0);
     }
 
@@ -225,18 +229,39 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public void chargeMemory(long byteCount) {
         memoryBytes += byteCount;
         if (memoryBytes > reservedBytes + RESERVATION_STEP_BYTES) {
-            checkMemory(memoryBytes);
+            Values.checkMemory(memoryBytes);
             context.reserveMemory(memoryBytes - reservedBytes);
             reservedBytes = memoryBytes;
         }
     }
 
-    static void checkMemory(long byteCount) {
-        if (byteCount > MAX_MEMORY_BYTES) {
-            throw new SqlException(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "statement needs more memory than maxMemoryBytes=" + MAX_MEMORY_BYTES)
-                    .withHint("Add an index for the join or the order, or process fewer rows in one statement.");
+    @Override
+    public void reserveResult(long byteCount) {
+        if (byteCount > RESERVATION_STEP_BYTES && getSemanticsVersion() >= SemanticsVersion.WORK_BUDGET) {
+            Values.checkMemory(byteCount);
+            reserveValue(byteCount);
+        }
+    }
+
+    @Override
+    public int getSemanticsVersion() {
+        return semanticsVersion;
+    }
+
+    @Override
+    public boolean hasWorkBudget() {
+        return hasWorkBudget;
+    }
+
+    @Override
+    public void chargeBudget(long units) {
+        context.chargeBudget(units);
+    }
+
+    /** Charges the work of processing value once to the budget, if there is one. */
+    void chargeValue(@Nullable Object value) {
+        if (hasWorkBudget) {
+            context.chargeBudget(WorkBudget.estimateWork(value));
         }
     }
 

@@ -36,6 +36,6 @@ public final class MemoryAccount {
 
     /** Raises 54000 if an array or row of values could not be held, however often it shares its members. */
     static void checkValueSize(@Nullable Object[] values) {
-        Execution.checkMemory(Values.estimateSizes(values));
+        Values.checkMemory(Values.estimateSizes(values));
     }
 }

@@ -4,14 +4,21 @@ import dev.ordo.sql.catalog.Catalog;
 import java.util.List;
 
 /** A plan with everything that it was made for. */
-public record PlanVersion(StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath) {
+public record PlanVersion(
+        StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath, int semanticsVersion) {
     public PlanVersion(StatementPlan plan, Execution execution) {
-        this(plan, execution.getCatalog(), execution.getRoleName(), execution.getSearchPath());
+        this(
+                plan,
+                execution.getCatalog(),
+                execution.getRoleName(),
+                execution.getSearchPath(),
+                execution.getSemanticsVersion());
     }
 
     @SuppressWarnings("ReferenceEquality")
     public boolean isValidFor(Execution execution) {
         return catalog == execution.getCatalog()
+                && semanticsVersion == execution.getSemanticsVersion()
                 && roleName.equals(execution.getRoleName())
                 && searchPath.equals(execution.getSearchPath());
     }

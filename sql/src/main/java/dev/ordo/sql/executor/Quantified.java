@@ -72,9 +72,10 @@ public final class Quantified extends Scalar {
     }
 
     @Override
-    public @Nullable Object evaluate(Frame frame) {
+    @Nullable
+    Object compute(Frame frame) {
         Object left = operands[0].evaluate(frame);
-        Object list = operands[1].evaluate(frame);
+        Object list = operands[1].compute(frame);
         if (list == null) {
             return null;
         }
@@ -93,8 +94,10 @@ public final class Quantified extends Scalar {
             }
         }
         frame.execution.chargeRows(elements.size() >> 4);
+        frame.execution.chargeValue(elements);
         Boolean result = isAll;
         for (Object element : elements) {
+            frame.execution.chargeValue(left);
             Object match = compare(frame, left, element);
             if (match == null) {
                 result = null;
@@ -114,6 +117,7 @@ public final class Quantified extends Scalar {
         }
         if (!hashed.isBuilt) {
             hashed.isBuilt = true;
+            frame.execution.chargeValue(elements);
             for (Object element : elements) {
                 Object key = toKey(element);
                 if (key != null) {

@@ -38,8 +38,18 @@ public abstract class Scalar {
         this.hash = identity.hashCode() * 31 + operands.hashCode();
     }
 
-    /** Returns the value for the current rows of frame. */
-    public abstract @Nullable Object evaluate(Frame frame);
+    /**
+     * Returns the value for the current rows of frame, and charges the work of processing it once. That bounds every
+     * consumer whose time is linear in its input: casts, comparisons, hashing, aggregates and most functions.
+     */
+    public final @Nullable Object evaluate(Frame frame) {
+        Object value = compute(frame);
+        frame.execution.chargeValue(value);
+        return value;
+    }
+
+    /** As {@link #evaluate}, without the charge for this node. For a consumer that takes constant time. */
+    abstract @Nullable Object compute(Frame frame);
 
     public final boolean isTrue(Frame frame) {
         return evaluate(frame) instanceof Boolean result && result;
@@ -144,7 +154,8 @@ public abstract class Scalar {
         }
 
         @Override
-        public @Nullable Object evaluate(Frame frame) {
+        @Nullable
+        Object compute(Frame frame) {
             return value;
         }
 
@@ -172,7 +183,8 @@ public abstract class Scalar {
         }
 
         @Override
-        public @Nullable Object evaluate(Frame frame) {
+        @Nullable
+        Object compute(Frame frame) {
             return frame.parameters[index];
         }
 
@@ -198,7 +210,8 @@ public abstract class Scalar {
         }
 
         @Override
-        public @Nullable Object evaluate(Frame frame) {
+        @Nullable
+        Object compute(Frame frame) {
             return frame.slots[index];
         }
 

@@ -60,7 +60,8 @@ public final class Subquery extends Scalar {
     }
 
     @Override
-    public @Nullable Object evaluate(Frame frame) {
+    @Nullable
+    Object compute(Frame frame) {
         if (frame.getState(stateIndex) instanceof CachedResult cached) {
             if (!isVolatile() && frame.hasSlotValues(outerSlots, cached.outerValues)) {
                 return cached.value;

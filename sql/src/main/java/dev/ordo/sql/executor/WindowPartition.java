@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.WindowSpecification.FrameMode;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Window.WindowCall;
+import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -60,6 +61,7 @@ final class WindowPartition {
         AggregateCall.State state = aggregate.new State();
         int stateStart = 0;
         int stateEnd = 0;
+        long resultBytes = 0;
         for (int i = 0; i < results.length; i++) {
             int start = findBound(call, i, false);
             int end = Math.max(start, findBound(call, i, true));
@@ -78,6 +80,9 @@ final class WindowPartition {
                 state.addRow(frame, memory);
             }
             results[i] = state.getResult(frame);
+            resultBytes += Values.estimateSize(results[i]);
+            frame.execution.reserveResult(resultBytes);
+            frame.execution.chargeValue(results[i]);
         }
         memory.release();
         return results;

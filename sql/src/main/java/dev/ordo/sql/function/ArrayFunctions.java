@@ -104,6 +104,7 @@ final class ArrayFunctions {
                         throw SqlException.unsupported("array_fill without exactly one non-negative dimension");
                     }
                     Values.checkArrayLength(count);
+                    call.context().reserveResult(count * Values.estimateSize(call.values()[0]));
                     return Arrays.stream(new long[count.intValue()])
                             .mapToObj(_ -> call.values()[0])
                             .toList();
@@ -186,10 +187,13 @@ final class ArrayFunctions {
     /** Replaces each element that equals the second argument by the third, or removes it if there is no third. */
     private static List<@Nullable Object> replaceElements(Call call) {
         List<@Nullable Object> elements = new ArrayList<>();
+        long replacementBytes = call.count() == 3 ? Values.estimateSize(call.values()[2]) : 0;
+        long byteCount = 0;
         for (Object element : call.getList(0)) {
             if (!isSearchedElement(call, element)) {
                 elements.add(element);
             } else if (call.count() == 3) {
+                call.context().reserveResult(byteCount += replacementBytes);
                 elements.add(call.values()[2]);
             }
         }
@@ -205,13 +209,14 @@ final class ArrayFunctions {
                 parts.add(call.getText(2));
             }
         }
-        return StringFunctions.join(call.getText(1), parts);
+        return StringFunctions.join(call.context(), call.getText(1), parts);
     }
 
     private static List<@Nullable Object> splitText(Call call) {
         List<@Nullable Object> elements = new ArrayList<>();
         if (call.isNull(1)) {
             Values.checkArrayLength(call.getText(0).length());
+            call.context().reserveResult((long) call.getText(0).length() * Values.ELEMENT_OVERHEAD_BYTES);
         }
         if (!call.getText(0).isEmpty()) {
             for (String part : call.isNull(1)

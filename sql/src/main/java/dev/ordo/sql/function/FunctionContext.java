@@ -24,4 +24,7 @@ public interface FunctionContext extends ValueContext {
 
     /** Announces a result of about byteCount bytes before it is allocated. Throws if there is no memory for it. */
     default void reserveValue(long byteCount) {}
+
+    /** Charges units to the {@link dev.ordo.sql.type.WorkBudget}, if there is one, and throws past it. */
+    default void chargeBudget(long units) {}
 }

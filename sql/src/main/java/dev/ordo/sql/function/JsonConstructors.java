@@ -22,7 +22,7 @@ import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The functions and aggregates that convert SQL values to JSON. They build json text, which the jsonb forms parse. */
@@ -32,36 +32,39 @@ final class JsonConstructors {
     static void register(Definitions all) {
         for (SqlType type : List.of(JSON, JSONB)) {
             String prefix = type.name();
-            Function<String, Object> finish = text -> {
-                Jsonb parsed = Json.parse(text); // Enforces the depth limit on json too.
+            BiFunction<String, ValueContext, Object> finish = (text, context) -> {
+                Jsonb parsed = Json.parse(text, context); // Enforces the depth limit on json too.
                 return type.equals(JSON) ? text : parsed;
             };
             all.define("to_" + prefix, type, ANYELEMENT)
                     .stable()
-                    .scalar(call -> finish.apply(formatValue(call.types().getFirst(), call.get(0), call.context())));
+                    .scalar(call -> finish.apply(
+                            formatValue(call.types().getFirst(), call.get(0), call.context()), call.context()));
             all.define(prefix + "_build_array", type, ANY)
                     .optional(1)
                     .variadic()
                     .nullable()
                     .stable()
-                    .scalar(call -> finish.apply(formatArray(call.types(), listArguments(call), ", ", call.context())));
+                    .scalar(call -> finish.apply(
+                            formatArray(call.types(), listArguments(call), ", ", call.context()), call.context()));
             all.define(prefix + "_build_object", type, ANY)
                     .optional(1)
                     .variadic()
                     .nullable()
                     .stable()
-                    .scalar(call ->
-                            finish.apply("{" + formatPairs(call.types(), listArguments(call), call.context()) + "}"));
+                    .scalar(call -> finish.apply(
+                            "{" + formatPairs(call.types(), listArguments(call), call.context()) + "}",
+                            call.context()));
             all.define(prefix + "_agg", type, ANYELEMENT).stable().aggregate(types -> {
                 String separator =
                         types.getFirst().isArray() || types.getFirst().kind() == TypeKind.RECORD ? ", \n " : ", ";
                 return new AggregateFunctions.Collector(
-                        (values, context) -> finish.apply(formatArray(types, values, separator, context)));
+                        (values, context) -> finish.apply(formatArray(types, values, separator, context), context));
             });
             all.define(prefix + "_object_agg", type, ANY, ANY)
                     .stable()
-                    .aggregate(types -> new AggregateFunctions.Collector(
-                            (values, context) -> finish.apply("{ " + formatPairs(types, values, context) + " }")));
+                    .aggregate(types -> new AggregateFunctions.Collector((values, context) ->
+                            finish.apply("{ " + formatPairs(types, values, context) + " }", context)));
         }
         all.define("row_to_json", JSON, RECORD)
                 .stable()
@@ -80,9 +83,11 @@ final class JsonConstructors {
             List<SqlType> types, List<@Nullable Object> values, String separator, ValueContext context) {
         StringBuilder out = new StringBuilder("[");
         for (int i = 0; i < values.size(); i++) {
-            Values.checkLength(out.append(i == 0 ? "" : separator)
-                    .append(formatValue(types.get(i % types.size()), values.get(i), context))
-                    .length());
+            StringFunctions.reserveText(
+                    context,
+                    out.append(i == 0 ? "" : separator)
+                            .append(formatValue(types.get(i % types.size()), values.get(i), context))
+                            .length());
         }
         return out.append(']').toString();
     }
@@ -104,8 +109,10 @@ final class JsonConstructors {
             out.append(i == 0 ? "" : ", ")
                     .append(key.startsWith("\"") ? key : '"' + key + '"')
                     .append(" : ");
-            Values.checkLength(out.append(formatValue(types.get((i + 1) % types.size()), values.get(i + 1), context))
-                    .length());
+            StringFunctions.reserveText(
+                    context,
+                    out.append(formatValue(types.get((i + 1) % types.size()), values.get(i + 1), context))
+                            .length());
         }
         return out.toString();
     }
@@ -131,7 +138,7 @@ final class JsonConstructors {
                     String text = formatValue(Values.getMemberType(type, members.size()), field, context);
                     members.add(Json.format(type.fields().get(members.size()).name()) + ":" + text);
                 }
-                yield "{" + StringFunctions.join(",", members) + "}";
+                yield "{" + StringFunctions.join(context, ",", members) + "}";
             }
             default -> Json.format(TextFormat.format(type, value, context));
         };

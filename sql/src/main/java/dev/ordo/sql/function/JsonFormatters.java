@@ -6,7 +6,6 @@ import static dev.ordo.sql.type.Types.TEXT;
 
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
-import dev.ordo.sql.type.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -19,15 +18,16 @@ final class JsonFormatters {
 
     static void register(Definitions all) {
         all.define("jsonb_pretty", TEXT, JSONB)
-                .unary((Jsonb value) ->
-                        appendPretty(new StringBuilder(), value.root(), "\n").toString());
+                .scalar(call -> appendPretty(call.context(), new StringBuilder(), ((Jsonb) call.get(0)).root(), "\n")
+                        .toString());
         all.define("json_strip_nulls", JSON, JSON)
                 .scalar(call -> stripNulls(call.getText(0).strip(), call.context()));
     }
 
     /** @param lineStart a line break and the indentation of node */
-    private static StringBuilder appendPretty(StringBuilder out, Object node, String lineStart) {
-        Values.checkLength(out.length());
+    private static StringBuilder appendPretty(
+            FunctionContext context, StringBuilder out, Object node, String lineStart) {
+        StringFunctions.reserveText(context, out.length());
         String memberStart = lineStart + INDENT;
         String separator = "";
         if (node instanceof Map) {
@@ -37,7 +37,7 @@ final class JsonFormatters {
                         .append(memberStart)
                         .append(Json.format(member.getKey()))
                         .append(": ");
-                appendPretty(out, member.getValue(), memberStart);
+                appendPretty(context, out, member.getValue(), memberStart);
                 separator = ",";
             }
             return out.append(lineStart).append('}');
@@ -45,7 +45,7 @@ final class JsonFormatters {
         if (node instanceof List) {
             out.append('[');
             for (Object element : Json.asArray(node)) {
-                appendPretty(out.append(separator).append(memberStart), element, memberStart);
+                appendPretty(context, out.append(separator).append(memberStart), element, memberStart);
                 separator = ",";
             }
             return out.append(lineStart).append(']');

@@ -25,13 +25,21 @@ public final class JsonRecords {
                     .stable()
                     .scalar(call -> call.isNull(1)
                             ? call.values()[0]
-                            : toRecord(getRoot(call.get(1)), getShape(call), call.values()[0], call.context()));
+                            : toRecord(
+                                    getRoot(call.get(1), call.context()),
+                                    getShape(call),
+                                    call.values()[0],
+                                    call.context()));
             all.define(type.name() + "_populate_recordset", Types.ANYELEMENT, Types.ANYELEMENT, type)
                     .nullable()
                     .stable()
                     .rows(call -> call.isNull(1)
                             ? List.of()
-                            : toRecords(getRoot(call.get(1)), getShape(call), call.values()[0], call.context()));
+                            : toRecords(
+                                    getRoot(call.get(1), call.context()),
+                                    getShape(call),
+                                    call.values()[0],
+                                    call.context()));
         }
     }
 
@@ -45,9 +53,9 @@ public final class JsonRecords {
 
     /** Returns the function called name with the fields of shape, or null if name is none of these functions. */
     public static @Nullable ResolvedFunction find(String name, SqlType shape) {
-        FunctionBody.Unary toRecord = (context, json) -> toRecord(getRoot(json), shape, null, context);
+        FunctionBody.Unary toRecord = (context, json) -> toRecord(getRoot(json, context), shape, null, context);
         FunctionBody.SetReturning toRecords = (context, arguments) ->
-                toRecords(getRoot(arguments[0]), shape, null, context).iterator();
+                toRecords(getRoot(arguments[0], context), shape, null, context).iterator();
         FunctionBody body = switch (name) {
             case "json_to_record", "jsonb_to_record" -> toRecord;
             case "json_to_recordset", "jsonb_to_recordset" -> toRecords;
@@ -60,8 +68,8 @@ public final class JsonRecords {
                         FunctionDefinition.create(name, types, shape, Volatility.STABLE, body), types, shape, body);
     }
 
-    private static Object getRoot(@Nullable Object json) {
-        return (json instanceof Jsonb binary ? binary : Json.parse(String.valueOf(json))).root();
+    private static Object getRoot(@Nullable Object json, FunctionContext context) {
+        return (json instanceof Jsonb binary ? binary : Json.parse(String.valueOf(json), context)).root();
     }
 
     private static List<@Nullable Object> toRecords(
@@ -72,7 +80,11 @@ public final class JsonRecords {
                     "cannot convert a JSON " + Json.getTypeName(node) + " to a set of records");
         }
         List<@Nullable Object> records = new ArrayList<>();
-        elements.forEach(element -> records.add(toRecord(element, shape, base, context)));
+        long byteCount = 0;
+        for (Object element : elements) {
+            records.add(toRecord(element, shape, base, context));
+            context.reserveResult(byteCount += Values.estimateSize(records.getLast()));
+        }
         return records;
     }
 

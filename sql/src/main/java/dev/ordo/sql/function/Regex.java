@@ -20,6 +20,10 @@ import java.util.function.Consumer;
 record Regex(Pattern pattern, int size) {
     private static final int MAX_SIZE = 1000;
     private static final int MAX_GROUP_DEPTH = 50;
+
+    /** Charged for each use, because whether the pattern is cached differs between sites. */
+    private static final long COMPILATION_WORK_PER_ATOM = 64;
+
     private static final java.util.regex.Pattern TOKEN = java.util.regex.Pattern.compile(
             "\\\\.|\\[\\^?+\\]?+(?:\\[:\\w++:\\]|\\\\.|[^\\]]){0,200}+\\]|\\{(\\d{1,4})(?:,(\\d{0,4}))?\\}\\??|\\(\\?<?[=!]|[*+?]\\?|.",
             java.util.regex.Pattern.DOTALL);
@@ -34,6 +38,7 @@ record Regex(Pattern pattern, int size) {
     /** Passes the first match, or every match if {@code isGlobal}, to {@code action}. Returns whether there was one. */
     boolean findMatches(FunctionContext context, String text, boolean isGlobal, Consumer<Matcher> action) {
         StringFunctions.chargeSearch(context, text.length(), size * 4L);
+        context.chargeBudget(size * COMPILATION_WORK_PER_ATOM);
         Matcher matcher = pattern.matcher(text);
         int matchCount = 0;
         long searchedLength = 0;
@@ -45,6 +50,7 @@ record Regex(Pattern pattern, int size) {
             }
             // The search for the longest match can read to the end of the text each time.
             searchedLength += text.length() - matcher.end();
+            context.chargeBudget(isGlobal ? (long) (text.length() - matcher.end()) * size / 16 : 0);
             if (searchedLength > 1L << 32) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,

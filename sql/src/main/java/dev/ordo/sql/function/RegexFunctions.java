@@ -68,11 +68,13 @@ final class RegexFunctions {
     /** Returns for each match its groups, or the whole match if the pattern has none. */
     private static List<List<@Nullable String>> collectGroups(Call call, String options) {
         List<List<@Nullable String>> matches = new ArrayList<>();
+        long[] byteCount = {0};
         Regex.compile(call.getText(1), options)
                 .findMatches(call.context(), call.getText(0), options.contains("g"), matcher -> {
                     List<@Nullable String> groups = new ArrayList<>();
                     for (int group = Math.min(1, matcher.groupCount()); group <= matcher.groupCount(); group++) {
                         groups.add(matcher.group(group));
+                        call.context().reserveResult(byteCount[0] += Values.estimateSize(groups.getLast()));
                     }
                     matches.add(groups);
                 });
@@ -85,13 +87,16 @@ final class RegexFunctions {
         StringBuilder out = new StringBuilder();
         int[] copiedEnd = {0};
         Regex.compile(call.getText(1), options).findMatches(call.context(), text, options.contains("g"), matcher -> {
-            appendReplacement(out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
+            appendReplacement(
+                    call.context(), out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
             copiedEnd[0] = matcher.end();
         });
         return out.append(text, copiedEnd[0], text.length()).toString();
     }
 
-    private static void appendReplacement(StringBuilder out, String replacement, Matcher matcher) {
+    private static void appendReplacement(
+            FunctionContext context, StringBuilder out, String replacement, Matcher matcher) {
+        context.chargeBudget(replacement.length());
         for (int i = 0; i < replacement.length(); i++) {
             // The index of the escaped character is the group number; 0 is the whole match and 10 a backslash.
             int group = replacement.charAt(i) == '\\' && i + 1 < replacement.length()
@@ -103,7 +108,7 @@ final class RegexFunctions {
                 out.append(Objects.requireNonNullElse(matcher.group(group), ""));
             }
             i += group < 0 ? 0 : 1;
-            Values.checkLength(out.length());
+            StringFunctions.reserveText(context, out.length());
         }
     }
 
@@ -114,6 +119,7 @@ final class RegexFunctions {
         Regex.compile(call.getText(1), getLocalOptions(call)).findMatches(call.context(), text, true, matcher -> {
             if (matcher.end() > partStart[0] && matcher.start() < text.length()) {
                 parts.add(text.substring(partStart[0], matcher.start()));
+                call.context().reserveResult((long) parts.size() * Values.ELEMENT_OVERHEAD_BYTES);
                 partStart[0] = matcher.end();
             }
         });

@@ -16,7 +16,9 @@ import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Utf8;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.sql.type.Values;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,23 +77,34 @@ final class StringFunctions {
         String text = call.getText(0);
         String delimiter = call.getText(1);
         chargeSearch(call.context(), text.length(), delimiter.length());
-        List<String> parts = delimiter.isEmpty()
-                ? List.of(text)
-                : Splitter.on(delimiter).limit(Values.MAX_ARRAY_LENGTH + 1).splitToList(text);
-        Values.checkArrayLength(parts.size());
+        if (delimiter.isEmpty()) {
+            return List.of(text);
+        }
+        List<String> parts = new ArrayList<>();
+        for (String part : Splitter.on(delimiter).split(text)) {
+            parts.add(part);
+            Values.checkArrayLength(parts.size());
+            call.context().reserveResult((long) parts.size() * Values.ELEMENT_OVERHEAD_BYTES);
+        }
         return parts;
     }
 
     /** Joins {@code parts}, or raises 54000 before building a string that is too long. */
-    static String join(String delimiter, Iterable<String> parts) {
+    static String join(ValueContext context, String delimiter, Iterable<String> parts) {
         StringBuilder out = new StringBuilder();
         String separator = "";
         for (String part : parts) {
-            Values.checkLength((long) out.length() + separator.length() + part.length());
+            reserveText(context, (long) out.length() + separator.length() + part.length());
             out.append(separator).append(part);
             separator = delimiter;
         }
         return out.toString();
+    }
+
+    /** Announces that a text under construction reaches length characters, and raises 54000 if that is too long. */
+    static void reserveText(ValueContext context, long length) {
+        Values.checkLength(length);
+        context.reserveResult(length);
     }
 
     private static String join(int[] codePoints) {
@@ -156,6 +169,7 @@ final class StringFunctions {
                 throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
             }
             return join(
+                    call.context(),
                     "",
                     List.of(
                             slice(text, 0, start),
@@ -165,7 +179,8 @@ final class StringFunctions {
         all.define("btrim", TEXT, TEXT, TEXT).optional(1).scalar(call -> trim(call, true, true));
         all.define("ltrim", TEXT, TEXT, TEXT).optional(1).scalar(call -> trim(call, true, false));
         all.define("rtrim", TEXT, TEXT, TEXT).optional(1).scalar(call -> trim(call, false, true));
-        all.define("replace", TEXT, TEXT, TEXT, TEXT).scalar(call -> join(call.getText(2), split(call)));
+        all.define("replace", TEXT, TEXT, TEXT, TEXT)
+                .scalar(call -> join(call.context(), call.getText(2), split(call)));
         all.define("split_part", TEXT, TEXT, TEXT, INT4).scalar(call -> {
             if (call.getLong(2) == 0) {
                 throw Definitions.createInvalidParameter("field position must not be zero");
@@ -240,6 +255,7 @@ final class StringFunctions {
 
     private static String joinArguments(Call call, String delimiter, int firstIndex) {
         return join(
+                call.context(),
                 delimiter,
                 IntStream.range(firstIndex, call.count())
                         .filter(i -> !call.isNull(i))
@@ -305,13 +321,15 @@ final class StringFunctions {
             index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
             String text = formatArgument(call, index, specifier.group(4));
             int width = specifier.group(3).isEmpty() ? 0 : Integer.parseInt(specifier.group(3));
-            Values.checkLength(out.append(pad(
-                            call.context(),
-                            text,
-                            Math.max(width, countCharacters(text)),
-                            " ",
-                            specifier.group(2).isEmpty()))
-                    .length());
+            reserveText(
+                    call.context(),
+                    out.append(pad(
+                                    call.context(),
+                                    text,
+                                    Math.max(width, countCharacters(text)),
+                                    " ",
+                                    specifier.group(2).isEmpty()))
+                            .length());
         }
         return specifier.appendTail(out).toString();
     }

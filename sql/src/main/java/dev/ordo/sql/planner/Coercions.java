@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -14,10 +15,12 @@ import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
+import dev.ordo.sql.type.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +36,13 @@ final class Coercions {
     /** Folding stops once it has computed this much in vain, which bounds the time of planning. */
     private static final int MAX_DISCARDED_BYTES = 1 << 20;
 
+    private static final long MAX_FOLDING_WORK = 4 << 20;
+
+    /** A literal whose value is larger than this, such as 1e100000, counts toward the planning steps. */
+    private static final long VALUE_BYTES_PER_LITERAL_CHARACTER = 128;
+
     private final Binder binder;
+    private final WorkBudget foldingBudget = new WorkBudget(MAX_FOLDING_WORK);
     private long discardedBytes;
 
     Coercions(Binder binder) {
@@ -140,10 +149,18 @@ final class Coercions {
         if (!isLiteral && !Casts.isImmutable(constant.getType(), target)) {
             return null;
         }
+        long allowedBytes = isLiteral ? ((String) value).length() * VALUE_BYTES_PER_LITERAL_CHARACTER : 0;
+        ConstantContext context = createFoldingContext(allowedBytes);
         try {
-            Object result = cast.apply(value, ConstantContext.INSTANCE);
+            if (!isLiteral && !cast.isIdentity()) {
+                context.chargeBudget(WorkBudget.estimateWork(value));
+            }
+            Object result = cast.apply(value, context);
+            if (isLiteral) {
+                chargeLiteral((String) value, result);
+            }
             boolean isConstant = Casts.isImmutable(constant.getType(), target)
-                    || Objects.deepEquals(result, cast.apply(value, ConstantContext.OTHER_TIME_ZONE));
+                    || Objects.deepEquals(result, cast.apply(value, context.withOtherTimeZone()));
             return isConstant ? new Scalar.Constant(target, result) : null;
         } catch (SqlException e) {
             if (isLiteral && e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
@@ -169,12 +186,28 @@ final class Coercions {
             return call;
         }
         try {
-            Object value = call.apply(ConstantContext.INSTANCE, getConstants(call.getOperands()));
+            ConstantContext context = createFoldingContext(0);
+            @Nullable Object[] arguments = getConstants(call.getOperands());
+            context.chargeBudget(WorkBudget.estimateWork(Arrays.asList(arguments)));
+            Object value = call.apply(context, arguments);
             long byteCount = Values.estimateSize(value);
             discardedBytes += byteCount > MAX_FOLDED_BYTES ? byteCount : 0;
             return byteCount > MAX_FOLDED_BYTES ? call : new Scalar.Constant(call.getType(), value);
         } catch (SqlException _) {
             return call;
+        }
+    }
+
+    private ConstantContext createFoldingContext(long allowedResultBytes) {
+        return ConstantContext.createForFolding(
+                foldingBudget, allowedResultBytes, binder.environment.getSemanticsVersion());
+    }
+
+    /** Accounts for value, which has been parsed from the literal text. */
+    void chargeLiteral(String text, Object value) {
+        long excessBytes = Values.estimateSize(value) - text.length() * VALUE_BYTES_PER_LITERAL_CHARACTER;
+        if (excessBytes > 0 && binder.environment.getSemanticsVersion() >= SemanticsVersion.WORK_BUDGET) {
+            binder.chargeSteps(Ints.saturatedCast(excessBytes / 4));
         }
     }
 

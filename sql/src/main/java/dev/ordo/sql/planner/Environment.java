@@ -15,10 +15,12 @@ public final class Environment {
     private final Catalog catalog;
     private final FunctionRegistry functions;
     private final SiteObjects siteObjects;
+    private final int semanticsVersion;
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
     private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
 
-    public Environment(Catalog catalog, FunctionRegistry functions, SiteObjects siteObjects) {
+    public Environment(Catalog catalog, FunctionRegistry functions, SiteObjects siteObjects, int semanticsVersion) {
+        this.semanticsVersion = semanticsVersion;
         this.catalog = catalog;
         this.functions = functions;
         this.siteObjects = siteObjects;
@@ -26,6 +28,10 @@ public final class Environment {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public int getSemanticsVersion() {
+        return semanticsVersion;
     }
 
     FunctionRegistry getFunctions() {

@@ -8,7 +8,6 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
-import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.RoutineBody;
@@ -17,8 +16,8 @@ import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
@@ -108,9 +107,11 @@ final class ExpressionBinder {
             case Expression.BooleanLiteral literal -> new Scalar.Constant(Types.BOOL, literal.value());
             case Expression.IntegerLiteral(long value) ->
                 new Scalar.Constant(value == (int) value ? Types.INT4 : Types.INT8, value);
-            case Expression.NumericLiteral literal ->
-                new Scalar.Constant(
-                        Types.NUMERIC, TextFormat.parse(Types.NUMERIC, literal.text(), ConstantContext.INSTANCE));
+            case Expression.NumericLiteral literal -> {
+                Object value = Numerics.parseNumeric(literal.text());
+                binder.coercions.chargeLiteral(literal.text(), value);
+                yield new Scalar.Constant(Types.NUMERIC, value);
+            }
             case Expression.StringLiteral literal -> new Scalar.Constant(Types.UNKNOWN, literal.value());
             case Expression.Parameter parameter -> bindParameter(parameter.number());
             case Expression.ColumnReference reference -> bindColumn(reference);

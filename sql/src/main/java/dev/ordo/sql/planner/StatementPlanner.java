@@ -125,7 +125,11 @@ public final class StatementPlanner {
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
     public RowInserter openInserter(QualifiedName tableName, List<String> columnNames, Execution execution) {
-        Table table = ModificationBinder.getTable(binder, tableName);
+        return openInserter(ModificationBinder.getTable(binder, tableName), columnNames, execution);
+    }
+
+    /** As the other overload, for a table whose storage may differ from the catalog's. */
+    public RowInserter openInserter(Table table, List<String> columnNames, Execution execution) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = columnNames.isEmpty()
                 ? table.columns().stream()
@@ -145,13 +149,26 @@ public final class StatementPlanner {
                             : binder.coercions.assign(
                                     new Scalar.Slot(column.type().withoutModifier(), index, column.name()), column));
         }
-        TableWriter writer = binder.environment.getWriter(table);
+        TableWriter writer =
+                table.storageId() == binder.catalog.getTable(table.oid()).storageId()
+                        ? binder.environment.getWriter(table)
+                        : TableCompiler.compileWriter(binder.environment, table, false);
         return new RowInserter() {
             @Override
             public List<ResultColumn> getColumns() {
                 return columns.stream()
                         .map(column -> new ResultColumn(column.name(), column.type(), table.oid(), column.id()))
                         .toList();
+            }
+
+            @Override
+            public int getTableOid() {
+                return table.oid();
+            }
+
+            @Override
+            public boolean hasSideEffects() {
+                return binder.callsVolatileRoutine;
             }
 
             @Override

@@ -208,7 +208,7 @@ public final class Casts {
         return switch (source.name() + " " + target.name()) {
             case "int4 bool" -> new Conversion(EXPLICIT, (value, _) -> (Long) value != 0);
             case "bool int4" -> new Conversion(EXPLICIT, (value, _) -> (Boolean) value ? 1L : 0L);
-            case "json jsonb" -> new Conversion(ASSIGNMENT, (value, _) -> Json.parse((String) value));
+            case "json jsonb" -> new Conversion(ASSIGNMENT, (value, context) -> Json.parse((String) value, context));
             case "jsonb json" -> new Conversion(ASSIGNMENT, (value, _) -> Json.format(((Jsonb) value).root()));
             case "date timestamp" -> new Conversion(IMPLICIT, (value, _) -> DateTimes.toTimestamp((Long) value, 0));
             case "date timestamptz" ->

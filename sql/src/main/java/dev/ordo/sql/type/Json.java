@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parsing, output and ordering of the trees that {@link Jsonb} describes. */
@@ -36,10 +37,21 @@ public final class Json {
     /** A member of a json object, or an element of a json array (with an empty key), in its original text. */
     public record RawMember(String key, String text) {}
 
-    /** Parses a JSON document, or raises 22P02. */
+    /** Parses a stored document or a scalar, whose size is known to be moderate. */
     public static Jsonb parse(String text) {
+        return parse(text, _ -> {});
+    }
+
+    /** Parses a JSON document, or raises 22P02. */
+    public static Jsonb parse(String text, ValueContext context) {
+        long[] byteCount = {0};
+        return parse(text, node -> context.reserveResult(byteCount[0] += Values.estimateSize(node)));
+    }
+
+    /** @param sizeListener receives each key, each scalar, and each container while it is empty */
+    private static Jsonb parse(String text, Consumer<Object> sizeListener) {
         try (JsonParser parser = FACTORY.createParser(text)) {
-            Object root = readNode(parser, parser.nextToken());
+            Object root = readNode(parser, parser.nextToken(), sizeListener);
             if (parser.nextToken() != null) {
                 throw createSyntaxError(null);
             }
@@ -186,30 +198,29 @@ public final class Json {
         };
     }
 
-    private static Object readNode(JsonParser parser, @Nullable JsonToken token) throws IOException {
+    private static Object readNode(JsonParser parser, @Nullable JsonToken token, Consumer<Object> sizeListener)
+            throws IOException {
         if (token == null) {
             throw createSyntaxError(null);
         }
-        return switch (token) {
-            case START_OBJECT -> {
-                Map<String, Object> object = createObject();
-                while (parser.nextToken() != JsonToken.END_OBJECT) {
-                    object.put(checkString(parser.currentName()), readNode(parser, parser.nextToken()));
-                }
-                yield object;
-            }
-            case START_ARRAY -> {
-                List<Object> array = new ArrayList<>();
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    array.add(readNode(parser, parser.currentToken()));
-                }
-                yield array;
-            }
+        Object node = switch (token) {
+            case START_OBJECT -> createObject();
+            case START_ARRAY -> new ArrayList<>();
             case VALUE_STRING -> checkString(parser.getText());
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> Numerics.parseNumeric(parser.getText());
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             default -> Jsonb.Null.INSTANCE;
         };
+        sizeListener.accept(node);
+        while (token == JsonToken.START_OBJECT && parser.nextToken() != JsonToken.END_OBJECT) {
+            String key = checkString(parser.currentName());
+            sizeListener.accept(key);
+            asObject(node).put(key, readNode(parser, parser.nextToken(), sizeListener));
+        }
+        while (token == JsonToken.START_ARRAY && parser.nextToken() != JsonToken.END_ARRAY) {
+            asArray(node).add(readNode(parser, parser.currentToken(), sizeListener));
+        }
+        return node;
     }
 
     private static String checkString(String text) {

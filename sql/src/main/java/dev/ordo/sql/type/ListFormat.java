@@ -45,6 +45,7 @@ final class ListFormat {
         if (type.lowerBound() == 0) {
             for (String word : Splitter.on(WHITESPACE).omitEmptyStrings().split(literal)) {
                 elements.add(TextFormat.parse(type.elementType(), word, context));
+                context.reserveResult((long) elements.size() * Values.ELEMENT_OVERHEAD_BYTES);
             }
             return elements;
         }
@@ -55,6 +56,7 @@ final class ListFormat {
         checkSyntax(text.startsWith("{") && text.endsWith("}"), literal);
         int end = text.length() - 1;
         int position = skipWhitespace(text, 1);
+        long byteCount = 0;
         while (position < end) {
             if (text.charAt(position) == '{') {
                 throw SqlException.unsupported("a multidimensional array");
@@ -64,6 +66,7 @@ final class ListFormat {
             boolean isNull = text.regionMatches(true, position, "NULL", 0, 4) && element.length() == 4;
             elements.add(isNull ? null : TextFormat.parse(type.elementType(), element.toString(), context));
             Values.checkArrayLength(elements.size());
+            context.reserveResult(byteCount += Values.estimateSize(elements.getLast()));
             position = skipWhitespace(text, next);
             if (position < end) {
                 checkSyntax(text.charAt(position) == ',', literal);

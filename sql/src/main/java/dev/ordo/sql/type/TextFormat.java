@@ -58,10 +58,10 @@ public final class TextFormat {
             case UUID -> parseUuid(text);
             case ENUM -> parseEnum(type, text);
             case JSON -> {
-                Json.parse(text);
+                Json.parse(text, context);
                 yield text;
             }
-            case JSONB -> Json.parse(text);
+            case JSONB -> Json.parse(text, context);
             case ARRAY -> ListFormat.parseArray(type, text, context);
             case RECORD, PSEUDO -> {
                 if (!type.isSameAs(Types.VOID)) {

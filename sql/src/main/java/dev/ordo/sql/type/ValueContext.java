@@ -25,4 +25,17 @@ public interface ValueContext {
     default @Nullable String findObjectName(SqlType type, long oid) {
         return null;
     }
+
+    /**
+     * Announces that a value under construction is about to reach byteCount bytes. Whatever can grow far beyond its input
+     * calls this as it grows. Throws if there is no memory for it.
+     */
+    default void reserveResult(long byteCount) {
+        Values.checkMemory(byteCount);
+    }
+
+    /** Returns the {@link SemanticsVersion} to follow. */
+    default int getSemanticsVersion() {
+        return SemanticsVersion.LATEST;
+    }
 }

@@ -19,7 +19,23 @@ public final class Values {
     /** The most elements in an array. */
     public static final int MAX_ARRAY_LENGTH = 4 << 20;
 
+    /** The most memory that the sorts, hash tables and held results of a statement may use, by estimate. */
+    public static final long MAX_MEMORY_BYTES = 256L << 20;
+
+    /** The estimated size of an element of an array or a JSON value, without its characters or digits. */
+    public static final int ELEMENT_OVERHEAD_BYTES = 48;
+
     private Values() {}
+
+    /** Raises 54000 if {@code byteCount} exceeds {@link #MAX_MEMORY_BYTES}. */
+    public static void checkMemory(long byteCount) {
+        if (byteCount > MAX_MEMORY_BYTES) {
+            throw new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "statement needs more memory than maxMemoryBytes=" + MAX_MEMORY_BYTES)
+                    .withHint("Add an index for the join or the order, or process fewer rows in one statement.");
+        }
+    }
 
     /** Raises 54000 if {@code length} exceeds {@link #MAX_VALUE_LENGTH}. */
     public static void checkLength(long length) {

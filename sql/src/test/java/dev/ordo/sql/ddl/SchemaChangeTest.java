@@ -171,4 +171,9 @@ class SchemaChangeTest {
         assertThat(getErrorCode("ALTER TABLE t RENAME id TO number")).isEqualTo("0A000");
         assertThat(database.query("SELECT * FROM v WHERE id = 1")).containsExactly("1|x");
     }
+
+    @Test
+    void refusesToCancelAnUnknownChange() {
+        assertThat(getErrorCode("SCHEMA CHANGE CANCEL 123456")).isEqualTo("42704");
+    }
 }

@@ -22,7 +22,7 @@ public enum Setting {
     REQUEST_ID("ordo.request_id", "", SettingParsers::parseIdentifier),
     MIN_SEQNO("ordo.min_seqno", "0", SettingParsers::parseNonNegativeLong),
     SEQNO("ordo.seqno", "0", null),
-    ATOMIC_COPY("ordo.atomic_copy", "off", SettingParsers::parseBoolean),
+    ATOMIC_COPY("ordo.atomic_copy", "on", SettingParsers::parseBoolean),
 
     APPLICATION_NAME("application_name", "", SettingParsers::parseIdentifier),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", SettingParsers::parseMessageLevel),

@@ -1,0 +1,114 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads of over 32 MiB, which take several transactions. */
+class LargeCopyTest extends ServerFixture {
+    private static final int ROW_COUNT = 44;
+    private static final String BODY = "x".repeat(1 << 20);
+    private static final String COUNT_ROWS = "SELECT count(*) FROM notes";
+    private static final String LIST_LOADS = "SELECT id FROM ordo_schema_changes";
+
+    @BeforeEach
+    void createTable() throws IOException {
+        client.queryRows("CREATE TABLE notes (id int PRIMARY KEY, body text, serial_number serial UNIQUE)");
+    }
+
+    private void sendRows() throws IOException {
+        client.add('Q', "COPY notes (id, body) FROM STDIN").readUntil("G");
+        for (int id = 1; id <= ROW_COUNT; id++) {
+            client.copyData(id + "\t" + BODY + "\n").send();
+        }
+    }
+
+    private void sendRowsAndAwaitStaging() throws IOException {
+        sendRows();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !otherClient.queryRows(LIST_LOADS).isEmpty());
+    }
+
+    private List<String> completeCopy(String lastRows) throws IOException {
+        return client.copyData(lastRows).add('c').readUntilReady();
+    }
+
+    @Test
+    void rowsAppearAtOnceDespiteAConcurrentSchemaChange() throws IOException {
+        sendRowsAndAwaitStaging();
+        assertThat(otherClient.queryRows(COUNT_ROWS)).containsExactly("0");
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> otherClient.query("CREATE TABLE unrelated ()").contains("C:CREATE TABLE"));
+
+        assertThat(completeCopy("0\tlast\n")).containsExactly("C:COPY " + (ROW_COUNT + 1), "Z:I");
+        assertThat(otherClient.queryRows(
+                        "SELECT count(*), sum(id), sum(length(body)) FROM notes WHERE serial_number > 0"))
+                .containsExactly("%d|%d|%d"
+                        .formatted(ROW_COUNT + 1, ROW_COUNT * (ROW_COUNT + 1) / 2, ROW_COUNT * BODY.length() + 4));
+        assertThat(otherClient.queryRows(LIST_LOADS)).isEmpty();
+    }
+
+    @Test
+    void duplicateOfARowInAnEarlierPartLoadsNothingAndARetrySucceeds() throws IOException {
+        sendRows();
+        assertThat(completeCopy("1\tduplicate\n")).containsExactly("E:23505", "Z:I");
+        assertThat(client.queryRows(COUNT_ROWS)).containsExactly("0");
+
+        sendRows();
+        assertThat(completeCopy("")).containsExactly("C:COPY " + ROW_COUNT, "Z:I");
+        assertThat(client.queryRows(LIST_LOADS)).isEmpty();
+    }
+
+    @Test
+    void rowInsertedDuringTheLoadIsKept() throws IOException {
+        sendRowsAndAwaitStaging();
+        otherClient.queryRows("INSERT INTO notes VALUES (1, 'concurrent')");
+
+        assertThat(completeCopy("")).containsExactly("E:40001", "Z:I");
+        assertThat(client.queryRows("SELECT body FROM notes")).containsExactly("concurrent");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"TRUNCATE notes", "CREATE INDEX ON notes (serial_number)", "ALTER TABLE notes ADD CHECK (id < 0)"
+            })
+    void changeOfTheTableCancelsTheLoad(String statement) throws IOException {
+        sendRowsAndAwaitStaging();
+        otherClient.queryRows(statement);
+
+        assertThat(completeCopy("")).containsExactly("E:57014", "Z:I");
+        assertThat(client.queryRows(COUNT_ROWS)).containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"INSERT INTO notes VALUES (0, '')", "ALTER TABLE notes ADD parent int REFERENCES seats", "BEGIN"
+            })
+    void loadThatCannotBeStagedIsOneTransaction(String statement) throws IOException {
+        client.queryRows(statement);
+        sendRows();
+
+        assertThat(completeCopy("bad\trow\n")).startsWith("E:22P02");
+        assertThat(otherClient.queryRows(COUNT_ROWS + " WHERE id > 0")).containsExactly("0");
+        assertThat(otherClient.queryRows(LIST_LOADS)).isEmpty();
+    }
+
+    @Test
+    void withoutAtomicityTheErrorSaysHowManyRowsAreCommitted() throws IOException {
+        client.queryRows("SET ordo.atomic_copy = off");
+        sendRows();
+
+        assertThat(completeCopy("bad\trow\n")).containsExactly("N:01000", "E:22P02", "Z:I");
+        String detail = client.lastReport.get('D');
+        String rowCount = client.queryRows(COUNT_ROWS).getFirst();
+        assertThat(Integer.parseInt(rowCount)).isBetween(32, ROW_COUNT);
+        assertThat(detail).isEqualTo("The first %1$s rows, through the row at line %1$s, are committed.", rowCount);
+    }
+}
