@@ -1,5 +1,6 @@
 package dev.ordo.storage;
 
+import java.lang.invoke.ConstantBootstraps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -8,15 +9,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of consecutive entries: a skip list for ranges and a hash table for single keys, over the same nodes.
+ * The writes of consecutive entries: a sorted, indexed list for ranges and a hash table for single keys, over the same nodes.
  * One thread writes; readers take no lock. A key has at most one version per entry, so a hot row's chain is bounded by
  * the generation's lifetime.
  */
 final class Generation {
-    private static final int MAX_HEIGHT = 12;
     private static final int NODE_OVERHEAD_BYTES = 112;
     private static final int VERSION_OVERHEAD_BYTES = 72;
     private static final VarHandle NODES = MethodHandles.arrayElementVarHandle(Node[].class);
+    // Release stores, unlike volatile ones, do not make the writer wait for its cache misses.
+    private static final VarHandle NEXT = findNodeField("next", Node.class);
+    private static final VarHandle NEWEST = findNodeField("newest", Version.class);
 
     /** One version of a row, newest first. A null row is a deletion. */
     record Version(
@@ -29,37 +32,46 @@ final class Generation {
         final byte[] key;
         final long hash;
         /** The first 16 bytes of the key, which decide most comparisons without loading it. */
-        private final long firstWord;
+        final long firstWord;
 
-        private final long secondWord;
-        private final Node[] successors;
-        volatile Version newest;
+        final long secondWord;
+        private Version newest;
+        private @Nullable Node next;
 
-        private Node(byte[] key, long hash, int height, Version version) {
+        private Node(byte[] key, long hash, Version version) {
             this.key = key;
             this.hash = hash;
             this.firstWord = Keys.readWord(key, 0);
             this.secondWord = Keys.readWord(key, Long.BYTES);
-            this.successors = new Node[height];
             this.newest = version;
+        }
+
+        Version getNewest() {
+            return (Version) NEWEST.getAcquire(this);
         }
 
         @Nullable
         Node getNext() {
-            return (Node) NODES.getAcquire(successors, 0);
+            return (Node) NEXT.getAcquire(this);
+        }
+
+        /** Makes the new {@code node} this one's successor. */
+        void link(Node node) {
+            node.next = next;
+            NEXT.setRelease(this, node);
         }
 
         /** Returns the newest version at or before {@code seqno}. */
         @Nullable
         Version findVersion(long seqno) {
-            Version version = newest;
+            Version version = getNewest();
             while (version != null && version.seqno() > seqno) {
                 version = version.older();
             }
             return version;
         }
 
-        private boolean isBelow(byte[] otherKey, long otherFirstWord, long otherSecondWord) {
+        boolean isBelow(byte[] otherKey, long otherFirstWord, long otherSecondWord) {
             int order = Keys.compareWords(firstWord, secondWord, otherFirstWord, otherSecondWord);
             return order == 0 ? Keys.isBelow(key, otherKey) : order < 0;
         }
@@ -68,8 +80,8 @@ final class Generation {
     /** This generation holds the entries after this seqno. */
     final long previousSeqno;
 
-    private final Node head = new Node(new byte[0], 0, MAX_HEIGHT, new Version(0, null, null));
-    private final Node[] predecessors = new Node[MAX_HEIGHT];
+    private final Node head = new Node(new byte[0], 0, new Version(0, null, null));
+    private final NodeIndex nodeIndex = new NodeIndex(head);
     private volatile Node[] table;
     /** They hide rows of older generations and of RocksDB. This generation's own rows get point deletions. */
     private volatile List<RangeDeletion> rangeDeletions = List.of();
@@ -82,6 +94,10 @@ final class Generation {
     Generation(long previousSeqno, int expectedNodeCount) {
         this.previousSeqno = previousSeqno;
         this.table = new Node[Integer.highestOneBit(Math.clamp(expectedNodeCount, 16, 1 << 16)) * 4];
+    }
+
+    private static VarHandle findNodeField(String name, Class<?> type) {
+        return ConstantBootstraps.fieldVarHandle(MethodHandles.lookup(), name, VarHandle.class, Node.class, type);
     }
 
     /** Ends the generation with the entry at {@code seqno}. */
@@ -159,9 +175,10 @@ final class Generation {
     /** Returns the first node at or above {@code key}. */
     @Nullable
     Node findCeiling(byte[] key) {
-        Node node = findPredecessor(key, null).getNext();
-        // The writer may have linked smaller keys behind the predecessor since the search.
-        while (node != null && Keys.isBelow(node.key, key)) {
+        long firstWord = Keys.readWord(key, 0);
+        long secondWord = Keys.readWord(key, Long.BYTES);
+        Node node = nodeIndex.findHint(key, firstWord, secondWord).getNext();
+        while (node != null && node.isBelow(key, firstWord, secondWord)) {
             node = node.getNext();
         }
         return node;
@@ -171,51 +188,36 @@ final class Generation {
     @SuppressWarnings("ReferenceEquality") // The head is a sentinel.
     @Nullable
     Node findLower(byte @Nullable [] key) {
-        Node node = key == null ? findLast() : findPredecessor(key, null);
+        Node node = key == null ? findLast() : findPredecessor(key);
         return node == head ? null : node;
     }
 
     private Node findLast() {
-        Node node = head;
-        for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
-            for (Node next; (next = (Node) NODES.getAcquire(node.successors, level)) != null; ) {
-                node = next;
-            }
+        Node node = nodeIndex.findHint(new byte[0], -1, -1);
+        for (Node next; (next = node.getNext()) != null; ) {
+            node = next;
         }
         return node;
     }
 
-    private Node findPredecessor(byte[] key, Node @Nullable [] path) {
+    private Node findPredecessor(byte[] key) {
         long firstWord = Keys.readWord(key, 0);
         long secondWord = Keys.readWord(key, Long.BYTES);
-        Node node = head;
-        for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
-            Node next = (Node) NODES.getAcquire(node.successors, level);
-            while (next != null && next.isBelow(key, firstWord, secondWord)) {
-                node = next;
-                next = (Node) NODES.getAcquire(node.successors, level);
-            }
-            if (path != null) {
-                path[level] = node;
-            }
+        Node node = nodeIndex.findHint(key, firstWord, secondWord);
+        for (Node next; (next = node.getNext()) != null && next.isBelow(key, firstWord, secondWord); ) {
+            node = next;
         }
         return node;
     }
 
     private static void addVersion(Node node, long seqno, @Nullable VersionedValue row) {
         Version newest = node.newest;
-        node.newest = new Version(seqno, row, newest.seqno() == seqno ? newest.older() : newest);
+        NEWEST.setRelease(node, new Version(seqno, row, newest.seqno() == seqno ? newest.older() : newest));
     }
 
     private void insertNode(byte[] key, long hash, Version version) {
-        // Each level holds a quarter of the level below it.
-        int height = Math.min(1 + Long.numberOfLeadingZeros(hash) / 2, MAX_HEIGHT);
-        Node node = new Node(key, hash, height, version);
-        findPredecessor(key, predecessors);
-        for (int level = 0; level < height; level++) {
-            node.successors[level] = predecessors[level].successors[level];
-            NODES.setRelease(predecessors[level].successors, level, node);
-        }
+        Node node = new Node(key, hash, version);
+        nodeIndex.insert(node);
         sizeBytes += NODE_OVERHEAD_BYTES + key.length;
         if (++nodeCount * 2 <= table.length) {
             addToTable(table, node);

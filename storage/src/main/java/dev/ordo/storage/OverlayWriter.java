@@ -174,7 +174,7 @@ final class OverlayWriter implements StoreWriter {
             for (Generation.Node node = generation.findCeiling(from);
                     node != null && Keys.isBelow(node.key, to);
                     node = node.getNext()) {
-                if (node.newest.seqno() > seqno || --remainingNodeCount == 0) {
+                if (node.getNewest().seqno() > seqno || --remainingNodeCount == 0) {
                     return true;
                 }
             }

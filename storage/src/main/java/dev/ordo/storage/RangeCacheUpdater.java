@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class RangeCacheUpdater implements AutoCloseable {
     /** A new page is filled up to this, which leaves room for updates. */
     private static final int FILL_BYTES = Page.SIZE_BYTES * 7 / 8;
-    /** A load reads this much in each direction, which fits two pages. */
-    private static final int LOAD_BYTES = Page.SIZE_BYTES * 13 / 16;
+    /** What a load plans for each page. The margin absorbs the unevenness of whole rows. */
+    private static final int PLANNED_BYTES = Page.SIZE_BYTES * 13 / 16;
+    /** While the cache is less than half full, a load reads this many pages in each direction instead of one. */
+    private static final int READAHEAD_PAGE_COUNT = 8;
     /** A page below this is merged with a neighbor if both together are below twice this. */
     private static final int UNDERFLOW_BYTES = Page.SIZE_BYTES / 4;
 
@@ -130,7 +132,7 @@ final class RangeCacheUpdater implements AutoCloseable {
     }
 
     /**
-     * Loads up to a page on each side of {@code request} from {@code base}, which holds exactly the generations that
+     * Loads the rows on each side of {@code request} from {@code base}, which holds exactly the generations that
      * were applied.
      *
      * @return false if the load evicted pages or met a large row, so that further loads are of doubtful use
@@ -144,8 +146,10 @@ final class RangeCacheUpdater implements AutoCloseable {
         Page previous = directory.findPrevious(key, false);
         Page next = directory.findNext(key);
         byte[] gapFrom = previous == null || previous.to == null ? new byte[0] : previous.to;
-        LoadedRows lower = readRows(base, gapFrom, key, true);
-        LoadedRows upper = readRows(base, key, next == null ? null : next.from, false);
+        int maxBytes = PLANNED_BYTES
+                * (arena.getPageCount() + 2 * READAHEAD_PAGE_COUNT < maxPageCount / 2 ? READAHEAD_PAGE_COUNT : 1);
+        LoadedRows lower = readRows(base, gapFrom, key, true, maxBytes);
+        LoadedRows upper = readRows(base, key, next == null ? null : next.from, false, maxBytes);
         byte[] from = lower.bound() == null ? gapFrom : lower.bound();
         byte[] to = upper.bound();
         if (!Keys.isBelow(from, to)) {
@@ -165,14 +169,15 @@ final class RangeCacheUpdater implements AutoCloseable {
         return hadRoom && !lower.endsAtLargeRow() && !upper.endsAtLargeRow();
     }
 
-    /** Reads up to a page of rows from one end of {@code [from, to)}. */
-    private static LoadedRows readRows(BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse) {
+    /** Reads up to {@code maxBytes} of rows from one end of {@code [from, to)}. */
+    private static LoadedRows readRows(
+            BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, int maxBytes) {
         List<Page.Row> rows = new ArrayList<>();
         int sizeBytes = 0;
         try (RocksCursor cursor = new RocksCursor(base, from, to, reverse, ReadMode.BLOCKING)) {
             while (cursor.next()) {
                 Page.Row row = new Page.Row(cursor.getKey(), cursor.getRow());
-                if (!row.isCacheable() || (sizeBytes += row.getSizeBytes()) > LOAD_BYTES) {
+                if (!row.isCacheable() || (sizeBytes += row.getSizeBytes()) > maxBytes) {
                     byte[] reverseBound = rows.isEmpty() ? to : rows.getLast().key();
                     return new LoadedRows(rows, reverse ? reverseBound : getBoundBelow(row.key()), !row.isCacheable());
                 }
@@ -194,8 +199,10 @@ final class RangeCacheUpdater implements AutoCloseable {
             pages.add(buildPage(rows, from, to, seqno));
             return;
         }
+        int pageCount = Math.ceilDiv(sizeBytes, PLANNED_BYTES);
+        int plannedLowerBytes = sizeBytes / pageCount * (pageCount / 2);
         int middle = 0;
-        for (int lowerBytes = 0; lowerBytes + rows.get(middle).getSizeBytes() / 2 < sizeBytes / 2; middle++) {
+        for (int lowerBytes = 0; lowerBytes + rows.get(middle).getSizeBytes() / 2 < plannedLowerBytes; middle++) {
             lowerBytes += rows.get(middle).getSizeBytes();
         }
         byte[] separator = rows.get(middle).key();

@@ -101,7 +101,7 @@ final class RocksDatabase implements AutoCloseable {
                 batch.deleteRange(deletion.from(), deletion.to());
             }
             for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
-                VersionedValue row = node.newest.row();
+                VersionedValue row = node.getNewest().row();
                 if (row == null) {
                     batch.delete(node.key);
                 } else {

@@ -191,7 +191,7 @@ final class WriteBehind implements Runnable {
         generation.getRangeDeletions().forEach(rangeCacheUpdater::applyRangeDeletion);
         RowCache rowCache = context.rowCache();
         for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
-            Generation.Version version = node.newest;
+            Generation.Version version = node.getNewest();
             if (!rangeCacheUpdater.applyWrite(node.key, version.row(), version.seqno())
                     && rowCache.containsAnyVersion(node.key, node.hash)) {
                 rowCache.put(node.key, node.hash, version.row(), generation.getLastSeqno());
