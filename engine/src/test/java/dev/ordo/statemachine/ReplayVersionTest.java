@@ -50,6 +50,11 @@ class ReplayVersionTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             SELECT count(a::text) FROM (SELECT array_fill(1, ARRAY[1000]) a OFFSET 0) t, generate_series(1, 2000); 2000; abort
             SCHEMA CHANGE CANCEL 123456; SCHEMA CHANGE; 42704
+            SELECT count(b.*) FROM (SELECT 1) a LEFT JOIN (SELECT 2 n) b ON false; 1; 0
+            SELECT count(b) FROM (SELECT 1) a LEFT JOIN (SELECT NULL::int n) b ON true; 0; 1
+            SELECT a = a FROM (SELECT NULL::int n) a; null; true
+            SELECT ROW(NULL) IS DISTINCT FROM NULL; false; true
+            WITH RECURSIVE a AS (SELECT * FROM b), b AS (SELECT 1) SELECT * FROM a; 42P01; 0A000
             """)
     void followsTheClusterVersion(String text, String resultOfVersion1, String resultOfVersion2) {
         CatalogStore.bootstrap(transaction, "ordo", "verifier");

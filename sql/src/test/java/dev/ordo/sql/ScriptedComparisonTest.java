@@ -20,7 +20,9 @@ class ScriptedComparisonTest {
                 "idioms",
                 "order_entry",
                 "hotel",
-                "edge_cases"
+                "edge_cases",
+                "records_and_constraints",
+                "planner_edges"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

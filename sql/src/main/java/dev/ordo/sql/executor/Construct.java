@@ -140,6 +140,15 @@ public final class Construct extends Scalar {
                 (operands, frame) -> (operands[0].evaluate(frame) == null) != isNegated);
     }
 
+    /** Creates IS DISTINCT FROM NULL, which is true for a record of nulls. */
+    public static Scalar createPresenceTest(Scalar record) {
+        return create(
+                "IS DISTINCT FROM NULL",
+                Types.BOOL,
+                List.of(record),
+                (operands, frame) -> operands[0].evaluate(frame) != null);
+    }
+
     /** Creates IS TRUE or IS FALSE. */
     public static Scalar createBooleanTest(Scalar condition, boolean expected) {
         return create(
@@ -272,6 +281,11 @@ public final class Construct extends Scalar {
             int start = Math.clamp(first - lowerBound, 0, elements.size());
             return new ArrayList<>(elements.subList(start, Math.clamp(last - lowerBound + 1, start, elements.size())));
         });
+    }
+
+    /** Creates an expression with the value of operand, whose structure the planner does not inspect. */
+    public static Scalar createOpaque(Scalar operand) {
+        return create("", operand.getType(), List.of(operand), (operands, frame) -> operands[0].compute(frame));
     }
 
     /** Creates an expression that is null if guard is, and otherwise value. */

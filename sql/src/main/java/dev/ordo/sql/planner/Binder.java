@@ -12,6 +12,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Subquery;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
@@ -109,6 +110,11 @@ final class Binder {
         int index = allocateSlots(1);
         referencedSlots.set(index);
         return new Scalar.Slot(type, index, name);
+    }
+
+    /** Returns whether the statement follows the behavior that version, one of {@link SemanticsVersion}, introduced. */
+    boolean hasSemantics(int version) {
+        return environment.getSemanticsVersion() >= version;
     }
 
     int allocateState() {

@@ -206,7 +206,7 @@ final class Coercions {
     /** Accounts for value, which has been parsed from the literal text. */
     void chargeLiteral(String text, Object value) {
         long excessBytes = Values.estimateSize(value) - text.length() * VALUE_BYTES_PER_LITERAL_CHARACTER;
-        if (excessBytes > 0 && binder.environment.getSemanticsVersion() >= SemanticsVersion.WORK_BUDGET) {
+        if (excessBytes > 0 && binder.hasSemantics(SemanticsVersion.WORK_BUDGET)) {
             binder.chargeSteps(Ints.saturatedCast(excessBytes / 4));
         }
     }

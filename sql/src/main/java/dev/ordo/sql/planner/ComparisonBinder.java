@@ -9,6 +9,7 @@ import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -78,8 +79,10 @@ final class ComparisonBinder {
         Scalar left = expressions.bind(test.left());
         Scalar right = expressions.bind(test.right());
         if (test.left() instanceof Expression.NullLiteral || test.right() instanceof Expression.NullLiteral) {
-            return Construct.createNot(
-                    Construct.createNullTest(test.left() instanceof Expression.NullLiteral ? right : left, false));
+            Scalar operand = test.left() instanceof Expression.NullLiteral ? right : left;
+            return operand.getType().kind() == TypeKind.RECORD && binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
+                    ? Construct.createPresenceTest(operand)
+                    : Construct.createNot(Construct.createNullTest(operand, false));
         }
         List<Call> equalities = isRow(left) && isRow(right)
                 ? compareFields("=", left.getOperands(), right.getOperands())

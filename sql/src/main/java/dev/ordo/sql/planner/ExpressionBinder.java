@@ -17,6 +17,7 @@ import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Numerics;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -115,7 +116,7 @@ final class ExpressionBinder {
             case Expression.StringLiteral literal -> new Scalar.Constant(Types.UNKNOWN, literal.value());
             case Expression.Parameter parameter -> bindParameter(parameter.number());
             case Expression.ColumnReference reference -> bindColumn(reference);
-            case Expression.Star star -> createRow(expandStar(star));
+            case Expression.Star star -> bindStarValue(star);
             case Expression.Unary unary -> bindUnary(unary);
             case Expression.Binary binary -> new ComparisonBinder(this).bindBinary(binary);
             case Expression.And and -> Construct.createAnd(bindConditions(and.operands(), "AND"));
@@ -222,6 +223,31 @@ final class ExpressionBinder {
                 .withPosition(position.toErrorPosition());
     }
 
+    /** Binds {@code name.*} where it is one value, as an operand or an argument. */
+    private Scalar bindStarValue(Expression.Star star) {
+        String name = star.table();
+        if (name == null || !binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)) {
+            return createRow(expandStar(star));
+        }
+        Scope.RangeVariable relation = scope.findVariable(star.schema(), name);
+        return relation != null ? bindWholeRow(relation) : getRecordVariable(name, star);
+    }
+
+    private Scalar getRecordVariable(String name, Expression.Star star) {
+        Scalar variable = binder.variables == null ? null : binder.variables.findVariable(null, name);
+        if (variable == null) {
+            throw createMissingRelation(name, star.position());
+        }
+        return variable;
+    }
+
+    /** Keeps value, if it is a row, from being compared field by field as a row constructor is. */
+    private Scalar toRecordValue(Scalar value) {
+        return Construct.hasKind(value, Construct.Kind.ROW) && binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
+                ? Construct.createOpaque(value)
+                : value;
+    }
+
     private Scalar bindWholeRow(Scope.RangeVariable relation) {
         relation.columns().forEach(binder::readColumn);
         if (relation.isScalar()) {
@@ -229,15 +255,12 @@ final class ExpressionBinder {
         }
         Scalar row = createRow(relation.columns());
         if (!relation.isNullable()) {
-            return row;
+            return toRecordValue(row);
         }
-        // The row is null where an outer join has extended it. A table's key tells that apart from a row of nulls.
-        Source.TableRows table = relation.table();
-        if (table != null) {
-            return Construct.createNullGuard(
-                    binder.readColumn(
-                            new NamedValue("", new Scalar.Slot(Types.BYTEA, table.getKeySlot(), relation.name()))),
-                    row);
+        // The row is null where an outer join has extended it. The marker tells that apart from a row of nulls.
+        Scalar marker = relation.presenceMarker();
+        if (marker != null) {
+            return Construct.createNullGuard(binder.readColumn(new NamedValue("", marker)), row);
         }
         return Construct.createCase(
                 row.getType(),
@@ -296,11 +319,7 @@ final class ExpressionBinder {
         if (tableName != null) {
             Scope.RangeVariable relation = scope.findVariable(star.schema(), tableName);
             if (relation == null) {
-                Scalar variable = binder.variables == null ? null : binder.variables.findVariable(null, tableName);
-                if (variable == null) {
-                    throw createMissingRelation(tableName, star.position());
-                }
-                return expandRecord(variable);
+                return expandRecord(getRecordVariable(tableName, star));
             }
             columns = relation.columns();
         } else if (scope.variables.isEmpty()) {
@@ -360,13 +379,14 @@ final class ExpressionBinder {
             binder.addDependency(relation.oid(), 0);
             relation.columns().forEach(column -> binder.addDependency(relation.oid(), column.id()));
             binder.isImmutable = false;
-            return coercions.coerceRow(bind(cast.operand()), RoutineBody.getRowType(relation), CastContext.EXPLICIT);
+            return toRecordValue(
+                    coercions.coerceRow(bind(cast.operand()), RoutineBody.getRowType(relation), CastContext.EXPLICIT));
         }
         SqlType type = binder.resolveType(cast.type());
         if (cast.operand() instanceof Expression.ArrayConstructor array && type.isArray()) {
             return bindArray(array, type);
         }
-        return coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT);
+        return toRecordValue(coercions.coerce(bind(cast.operand()), type, CastContext.EXPLICIT));
     }
 
     private Scalar bindArray(Expression.ArrayConstructor array, @Nullable SqlType castType) {

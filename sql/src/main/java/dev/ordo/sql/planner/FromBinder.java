@@ -23,6 +23,7 @@ import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Scope.RangeVariable;
+import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -67,7 +68,7 @@ final class FromBinder {
                     ? next
                     : new BoundFrom(
                             Source.InnerJoin.create(List.of(result.source, next.source), List.of()),
-                            combineVariables(result, next, JoinType.INNER),
+                            combineVariables(result, next),
                             Source.concatenate(result.columns, next.columns));
         }
         return result;
@@ -152,8 +153,7 @@ final class FromBinder {
         String schemaName =
                 alias == null ? binder.catalog.getSchema(table.schemaOid()).name() : null;
         return new BoundFrom(
-                rows,
-                new RangeVariable(rows.alias, schemaName, renameColumns(rows.columns, alias), rows, false, false));
+                rows, new RangeVariable(rows.alias, schemaName, renameColumns(rows.columns, alias), rows, false));
     }
 
     private BoundQuery expandView(View view) {
@@ -197,7 +197,6 @@ final class FromBinder {
                         alias == null ? schemaName : null,
                         renameColumns(projected.columns(), alias),
                         null,
-                        false,
                         false));
     }
 
@@ -267,7 +266,6 @@ final class FromBinder {
                         null,
                         renameColumns(query.columns(), alias),
                         null,
-                        false,
                         isScalar));
     }
 
@@ -310,7 +308,32 @@ final class FromBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
         }
-        List<RangeVariable> variables = combineVariables(left, right, type);
+        left = type == JoinType.RIGHT || type == JoinType.FULL ? makeNullable(left) : left;
+        right = type == JoinType.LEFT || type == JoinType.FULL ? makeNullable(right) : right;
+        return joinSides(join, left, right);
+    }
+
+    /** Returns side as the side of an outer join that is extended with nulls. */
+    private BoundFrom makeNullable(BoundFrom side) {
+        boolean needsMarker = binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
+                && side.variables.stream()
+                        .anyMatch(
+                                variable -> variable.table() == null && !variable.isNullable() && !variable.isScalar());
+        Scalar.Slot marker = needsMarker ? new Scalar.Slot(Types.BOOL, binder.allocateSlots(1), "present") : null;
+        return new BoundFrom(
+                marker == null
+                        ? side.source
+                        : new Source.Projection(
+                                side.source, List.of(marker), List.of(new Scalar.Constant(Types.BOOL, true))),
+                side.variables.stream()
+                        .map(variable -> variable.makeNullable(marker))
+                        .toList(),
+                side.columns);
+    }
+
+    private BoundFrom joinSides(FromItem.Join join, BoundFrom left, BoundFrom right) {
+        JoinType type = join.type();
+        List<RangeVariable> variables = combineVariables(left, right);
         List<NamedValue> columns = Source.concatenate(left.columns, right.columns);
         List<Scalar> conditions = new ArrayList<>(
                 new ExpressionBinder(binder, new Scope(outerScope, variables, columns), "JOIN conditions")
@@ -358,10 +381,7 @@ final class FromBinder {
         return column;
     }
 
-    private static List<RangeVariable> combineVariables(BoundFrom left, BoundFrom right, JoinType type) {
-        List<RangeVariable> variables = new ArrayList<>();
-        left.variables.forEach(variable ->
-                variables.add(type == JoinType.RIGHT || type == JoinType.FULL ? variable.makeNullable() : variable));
+    private static List<RangeVariable> combineVariables(BoundFrom left, BoundFrom right) {
         for (RangeVariable variable : right.variables) {
             for (RangeVariable other : left.variables) {
                 boolean isInOtherSchema = variable.schemaName() != null
@@ -372,8 +392,7 @@ final class FromBinder {
                             SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", variable.name());
                 }
             }
-            variables.add(type == JoinType.LEFT || type == JoinType.FULL ? variable.makeNullable() : variable);
         }
-        return variables;
+        return Source.concatenate(left.variables, right.variables);
     }
 }

@@ -3,6 +3,8 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.type.Types;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ final class Scope {
      *
      * @param table its source, if it is a table
      * @param isNullable whether it is on the nullable side of an outer join
+     * @param presenceMarker if isNullable: a slot that is null only where the join has extended the row
      * @param isScalar whether it is a function whose one column is also the value of its name
      */
     record RangeVariable(
@@ -25,13 +28,28 @@ final class Scope {
             List<NamedValue> columns,
             Source.@Nullable TableRows table,
             boolean isNullable,
+            @Nullable Scalar presenceMarker,
             boolean isScalar) {
         RangeVariable(String name, List<NamedValue> columns) {
-            this(name, null, columns, null, false, false);
+            this(name, null, columns, null, false);
         }
 
-        RangeVariable makeNullable() {
-            return new RangeVariable(name, schemaName, columns, table, true, isScalar);
+        RangeVariable(
+                String name,
+                @Nullable String schemaName,
+                List<NamedValue> columns,
+                Source.@Nullable TableRows table,
+                boolean isScalar) {
+            this(name, schemaName, columns, table, false, null, isScalar);
+        }
+
+        /** @param sideMarker the marker of the side of the join, for an item that has no row key */
+        RangeVariable makeNullable(@Nullable Scalar sideMarker) {
+            if (isNullable) {
+                return this;
+            }
+            Scalar marker = table != null ? new Scalar.Slot(Types.BYTEA, table.getKeySlot(), name) : sideMarker;
+            return new RangeVariable(name, schemaName, columns, table, true, marker, isScalar);
         }
     }
 

@@ -11,6 +11,12 @@ public final class SemanticsVersion {
     /** SCHEMA CHANGE CANCEL refuses an unknown id, and the catalog can hold a staged load. */
     public static final int STAGED_LOAD = 2;
 
+    /**
+     * The row of a relation is null where an outer join has extended it, and compares as a record, not field by field.
+     * Volatile aggregates are not shared, and WITH RECURSIVE refuses a reference to a later query.
+     */
+    public static final int WHOLE_ROW_VALUES = 2;
+
     public static final int LATEST = 2;
 
     private SemanticsVersion() {}
