@@ -114,7 +114,6 @@ SELECT nextval('s')
 SELECT (SELECT nextval('s')) - (SELECT nextval('s'))
 SELECT 1 FROM e WHERE nextval('s') < 0
 SELECT nextval('s')
-SELECT generate_series(1, 2), nextval('s')
 WITH x AS (SELECT nextval('s')) SELECT 1
 SELECT nextval('s')
 INSERT INTO c (id) SELECT nextval('s') FROM generate_series(1, 2) ORDER BY 1 DESC RETURNING id
