@@ -5,7 +5,6 @@ import dev.ordo.broadcast.Message.MissingPayload;
 import dev.ordo.broadcast.Message.Order;
 import dev.ordo.broadcast.Message.OrderItem;
 import dev.ordo.broadcast.Message.PayloadId;
-import dev.ordo.broadcast.Message.PayloadRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +18,14 @@ final class Follower {
     /** An allowance for the memory of one buffered {@link PayloadId}. */
     private static final int REFERENCE_BYTES = 128;
 
-    private static final int MAX_REQUESTED_PAYLOADS = 256;
-
     private record BufferedOrder(Order order, long receivedNanos, long byteCount) {}
 
     private final LocalSite site;
-    private final Peers peers;
     private final ReplicatedLog log;
     private final DiskQueue disk;
     private final PayloadPool pool;
     private final Election election;
-    private final long payloadTimeoutNanos;
+    private final PayloadFetcher fetcher;
     /** The assignments of {@link #bufferedView} that are not yet in the log, by first seqno. */
     private final TreeMap<Long, BufferedOrder> orders = new TreeMap<>();
 
@@ -40,12 +36,11 @@ final class Follower {
 
     Follower(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, PayloadPool pool, Election election) {
         this.site = site;
-        this.peers = peers;
         this.log = log;
         this.disk = disk;
         this.pool = pool;
         this.election = election;
-        this.payloadTimeoutNanos = site.failureTimeoutNanos / 80;
+        this.fetcher = new PayloadFetcher(site, peers);
     }
 
     /** Returns whether the current view has assignments that the log does not reach. */
@@ -123,10 +118,10 @@ final class Follower {
         long lastSeqno = log.getLastSeqno();
         for (Map.Entry<Long, BufferedOrder> buffered :
                 orders.tailMap(requestedSeqno, false).entrySet()) {
-            long remainingNanos =
-                    payloadTimeoutNanos - site.getNanosSince(buffered.getValue().receivedNanos());
-            if (remainingNanos > 0 || missingPayloads.size() >= MAX_REQUESTED_PAYLOADS) {
-                delayNanos = remainingNanos > 0 ? remainingNanos : payloadTimeoutNanos;
+            long remainingNanos = fetcher.timeoutNanos
+                    - site.getNanosSince(buffered.getValue().receivedNanos());
+            if (remainingNanos > 0 || missingPayloads.size() >= PayloadFetcher.MAX_REQUESTED_PAYLOADS) {
+                delayNanos = remainingNanos > 0 ? remainingNanos : fetcher.timeoutNanos;
                 break;
             }
             long seqno = buffered.getKey();
@@ -137,29 +132,9 @@ final class Follower {
                 requestedSeqno = seqno++;
             }
         }
-        if (!missingPayloads.isEmpty()) {
-            sendToNearestPeer(new PayloadRequest(site.id, missingPayloads));
+        if (!missingPayloads.isEmpty() && election.getSequencerId() != 0) {
+            fetcher.requestPayloads(missingPayloads, election.getSequencerId());
         }
         return delayNanos;
-    }
-
-    /** Asks the sequencer, unless a nearer peer hears the origins of the payloads. */
-    private void sendToNearestPeer(PayloadRequest request) {
-        if (election.getSequencerId() == 0) {
-            return;
-        }
-        long originSet = SiteSet.EMPTY;
-        for (MissingPayload missing : request.payloads()) {
-            originSet |= SiteSet.of(missing.id().originSiteId());
-        }
-        Peer nearest = peers.get(election.getSequencerId());
-        for (Peer peer : peers.getAll()) {
-            boolean hearsOrigins = (originSet & ~(peer.report.heardSites() | SiteSet.of(peer.id))) == SiteSet.EMPTY;
-            if (peer.canAck() && hearsOrigins && peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos()) {
-                nearest = peer;
-            }
-        }
-        site.requestedPayloadCount += request.payloads().size();
-        peers.send(nearest, Channel.CONTROL, request);
     }
 }

@@ -4,6 +4,7 @@ import dev.ordo.broadcast.Message.PayloadId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ final class PayloadPool {
         private long byteCount;
         private long lastAddedNanos;
 
+        /** The counter of the payload after the latest gap, and when that gap is to be requested. */
+        private long gapEndCounter;
+
+        private long gapDeadlineNanos;
+
         private OriginQueue(int originSiteId) {
             this.originSiteId = originSiteId;
         }
@@ -30,11 +36,36 @@ final class PayloadPool {
         /** Returns a payload that may be the next entry after {@code state}. */
         @Nullable
         Payload findNext(OrderState state) {
-            if (incarnation != state.getIncarnation(originSiteId)) {
-                return null;
+            return incarnation == state.getIncarnation(originSiteId)
+                    ? payloadsByCounter.get(getNextCounter(state))
+                    : null;
+        }
+
+        /** Returns, once, the payloads after {@code state} that a later one has overtaken for {@code timeoutNanos}. */
+        List<PayloadId> takeOverdueGap(OrderState state, long nowNanos, long timeoutNanos) {
+            long nextCounter = getNextCounter(state);
+            Long heldCounter = payloadsByCounter.ceilingKey(nextCounter);
+            if (incarnation != state.getIncarnation(originSiteId)
+                    || heldCounter == null
+                    || heldCounter == nextCounter) {
+                return List.of();
             }
-            long lastCounter = state.getCounter(originSiteId);
-            return payloadsByCounter.get(Math.max(lastCounter + 1, epochStartCounter));
+            if (gapEndCounter != heldCounter) {
+                gapEndCounter = heldCounter;
+                gapDeadlineNanos = nowNanos + timeoutNanos;
+            }
+            if (nowNanos < gapDeadlineNanos) {
+                return List.of();
+            }
+            gapDeadlineNanos = Long.MAX_VALUE;
+            return LongStream.range(nextCounter, heldCounter)
+                    .limit(PayloadFetcher.MAX_REQUESTED_PAYLOADS)
+                    .mapToObj(counter -> new PayloadId(originSiteId, incarnation, counter))
+                    .toList();
+        }
+
+        private long getNextCounter(OrderState state) {
+            return Math.max(state.getCounter(originSiteId) + 1, epochStartCounter);
         }
 
         private void removeFirst() {
@@ -45,6 +76,7 @@ final class PayloadPool {
             payloadsByCounter.clear();
             byteCount = 0;
             epochStartCounter = 0;
+            gapEndCounter = 0;
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.InlineBody;
+import dev.ordo.broadcast.Message.MissingPayload;
 import dev.ordo.broadcast.Message.Order;
 import dev.ordo.broadcast.Message.OrderItem;
 import dev.ordo.broadcast.Message.PayloadId;
@@ -15,6 +16,7 @@ final class Sequencer {
     private final DiskQueue disk;
     private final PayloadPool pool;
     private final Election election;
+    private final PayloadFetcher fetcher;
     private long assignedNanos;
     private long pausedUntilNanos;
 
@@ -25,6 +27,7 @@ final class Sequencer {
         this.disk = disk;
         this.pool = pool;
         this.election = election;
+        this.fetcher = new PayloadFetcher(site, peers);
     }
 
     /** Returns whether this site is the sequencer, has appended its view's entry, and is not handing the role over. */
@@ -65,6 +68,7 @@ final class Sequencer {
         while (hasMore) {
             hasMore = orderBatch();
         }
+        requestLostPayloads();
         return Long.MAX_VALUE;
     }
 
@@ -93,6 +97,18 @@ final class Sequencer {
             announce(stableSeqno, items, relayPayloads ? Channel.PAYLOAD : Channel.CONTROL);
         }
         return batchBytes >= site.settings.getMaxBatchBytes();
+    }
+
+    /** A lost payload holds up all later ones of its origin, which resubmits it only after the failure timeout. */
+    private void requestLostPayloads() {
+        for (PayloadPool.OriginQueue queue : pool.getQueues()) {
+            List<PayloadId> ids = queue.takeOverdueGap(log.getLastState(), site.getNowNanos(), fetcher.timeoutNanos);
+            if (!ids.isEmpty() && ids.getFirst().originSiteId() != site.id) {
+                fetcher.requestPayloads(
+                        ids.stream().map(id -> new MissingPayload(0, id)).toList(),
+                        ids.getFirst().originSiteId());
+            }
+        }
     }
 
     private boolean hasCapacity() {

@@ -4,9 +4,10 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.broadcast.Channel;
 import org.junit.jupiter.api.Test;
 
-/** How often a busy site transmits to each peer. The frames of one instant share packets. */
+/** How often a busy site transmits to each peer, and what a lost frame costs. */
 class TrafficScenarioTest {
     @Test
     void holdsFramesOnlyOnLinksWithSlack() {
@@ -15,6 +16,18 @@ class TrafficScenarioTest {
         assertThat(countTransmissionsInSecond(scenario, 8, 1)).isGreaterThan(700);
         assertThat(countTransmissionsInSecond(scenario, 8, 7)).isGreaterThan(700);
         assertThat(countTransmissionsInSecond(scenario, 8, 2)).isBetween(120L, 150L);
+    }
+
+    @Test
+    void fetchesPayloadThatSequencerLostFromNearPeer() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), MILLISECOND, 100).startSites();
+        Runnable fault = () -> {
+            scenario.network.cutChannel(8, 1, Channel.PAYLOAD);
+            scenario.loop.runFor(5 * MILLISECOND);
+            scenario.network.restore(8, 1);
+        };
+        // Site 8 commits in 124 ms, and the sequencer's nearest peer is a round trip of 44 ms away.
+        assertThat(scenario.measureWorstLatencyMillis(fault, SECOND, 8)).isBetween(160L, 185L);
     }
 
     private static long countTransmissionsInSecond(Scenario scenario, int sourceId, int destinationId) {

@@ -1,0 +1,39 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.MissingPayload;
+import dev.ordo.broadcast.Message.PayloadRequest;
+import java.util.List;
+
+/** Asks the nearest site that should have them for payloads that have not arrived. */
+final class PayloadFetcher {
+    static final int MAX_REQUESTED_PAYLOADS = 256;
+
+    /** How long a payload may be late before it is requested. */
+    final long timeoutNanos;
+
+    private final LocalSite site;
+    private final Peers peers;
+
+    PayloadFetcher(LocalSite site, Peers peers) {
+        this.site = site;
+        this.peers = peers;
+        this.timeoutNanos = site.failureTimeoutNanos / 80;
+    }
+
+    /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. */
+    void requestPayloads(List<MissingPayload> payloads, int holderId) {
+        long originSet = SiteSet.EMPTY;
+        for (MissingPayload missing : payloads) {
+            originSet |= SiteSet.of(missing.id().originSiteId());
+        }
+        Peer nearest = peers.get(holderId);
+        for (Peer peer : site.settings.relayPayloads() ? List.<Peer>of() : peers.getAll()) {
+            boolean hearsOrigins = (originSet & ~(peer.report.heardSites() | SiteSet.of(peer.id))) == SiteSet.EMPTY;
+            if (peer.canAck() && hearsOrigins && peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos()) {
+                nearest = peer;
+            }
+        }
+        site.requestedPayloadCount += payloads.size();
+        peers.send(nearest, Channel.CONTROL, new PayloadRequest(site.id, payloads));
+    }
+}
