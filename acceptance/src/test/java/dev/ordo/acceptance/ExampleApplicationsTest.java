@@ -66,18 +66,18 @@ class ExampleApplicationsTest {
         cluster.restartSite(sequencer);
         cluster.waitUntilActive(sequencer);
 
-        List<Integer> sites = cluster.getSiteIds();
-        cluster.getNetwork()
-                .partition(
-                        List.of(
-                                Set.copyOf(sites.subList(0, SITE_COUNT / 2)),
-                                Set.copyOf(sites.subList(SITE_COUNT / 2, SITE_COUNT))),
-                        false);
+        partitionIntoHalves(cluster);
         clients.waitForOperations(2 * OPERATIONS_PER_PHASE);
-        cluster.getNetwork().heal();
-        for (int site : sites) {
-            cluster.waitUntilActive(site);
-        }
+        healPartition(cluster);
+
+        // The larger half has its majority only with the site that rejoins inside the partition.
+        cluster.killSite(SITE_COUNT);
+        clients.waitForOperations(OPERATIONS_PER_PHASE);
+        partitionIntoHalves(cluster);
+        cluster.restartSite(SITE_COUNT);
+        cluster.waitUntilActive(SITE_COUNT);
+        clients.waitForOperations(OPERATIONS_PER_PHASE);
+        healPartition(cluster);
 
         cluster.pauseSite(SITE_COUNT);
         clients.waitForOperations(OPERATIONS_PER_PHASE);
@@ -86,6 +86,23 @@ class ExampleApplicationsTest {
         cluster.kill();
         cluster.start();
         clients.waitForOperations(OPERATIONS_PER_PHASE);
+    }
+
+    private static void partitionIntoHalves(LocalCluster cluster) throws IOException, InterruptedException {
+        List<Integer> sites = cluster.getSiteIds();
+        cluster.getNetwork()
+                .partition(
+                        List.of(
+                                Set.copyOf(sites.subList(0, SITE_COUNT / 2)),
+                                Set.copyOf(sites.subList(SITE_COUNT / 2, SITE_COUNT))),
+                        false);
+    }
+
+    private static void healPartition(LocalCluster cluster) throws IOException, InterruptedException {
+        cluster.getNetwork().heal();
+        for (int site : cluster.getSiteIds()) {
+            cluster.waitUntilActive(site);
+        }
     }
 
     private void runOperation(Connection connection, Random random) throws SQLException {

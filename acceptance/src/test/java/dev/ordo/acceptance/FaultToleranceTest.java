@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.cli.cluster.DelayMatrix;
 import dev.ordo.cli.faults.FaultTestRun;
 import dev.ordo.cli.faults.Scenario;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,18 +15,30 @@ import org.junit.jupiter.api.Test;
 class FaultToleranceTest {
     @Test
     void keepsPromisesUnderFaults() throws Exception {
-        var scenarios = List.of(
+        var scenarios = new ArrayList<>(List.of(
                 Scenario.KILL_SEQUENCER,
                 Scenario.ISOLATE_SEQUENCER,
                 Scenario.PAUSE_MINORITY,
                 Scenario.OLD_DISK,
                 Scenario.WIPE_DISKS,
-                Scenario.KILL_ALL);
+                Scenario.KILL_ALL,
+                Scenario.OVERLOAD));
+        if (permitsDatagrams()) {
+            scenarios.add(Scenario.PACKET_LOSS);
+        }
         try (var sites = TestCluster.start(DelayMatrix.createDefault(3), FaultTestRun.CLUSTER_SETTINGS)) {
             var plan = new FaultTestRun.Plan(scenarios, 1, 50, 2, 1);
             var test = new FaultTestRun(
                     sites.getCluster(), plan, sites.getDirectory().resolve("history"), System.out);
             assertThat(test.run()).isEmpty();
+        }
+    }
+
+    /** Sites use only TCP if the system limits their receive buffers to less. */
+    private static boolean permitsDatagrams() throws IOException {
+        try (var socket = new DatagramSocket(null)) {
+            socket.setReceiveBufferSize(4 << 20);
+            return socket.getReceiveBufferSize() >= 2 << 20;
         }
     }
 }

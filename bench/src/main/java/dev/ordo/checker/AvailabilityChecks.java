@@ -4,7 +4,9 @@ import com.google.common.collect.Range;
 import dev.ordo.checker.Attempt.Outcome;
 import dev.ordo.checker.Attempt.ReadMode;
 import dev.ordo.checker.FaultWindow.Effect;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -13,6 +15,8 @@ import java.util.stream.Collectors;
 final class AvailabilityChecks {
     private static final long RESPONSE_LIMIT_MICROS = 3_000_000;
     private static final long RECOVERY_LIMIT_MICROS = 60_000_000;
+
+    private record ConnectionId(String client, int site, long connectMicros) {}
 
     private final History history;
     private final Set<Integer> sites;
@@ -32,10 +36,15 @@ final class AvailabilityChecks {
         List<FaultWindow> partitions = history.faults().stream()
                 .filter(fault -> fault.effect() == Effect.CUT_OFF)
                 .toList();
+        var lastUseMicrosByConnection = new HashMap<ConnectionId, Long>();
         for (Attempt attempt : history.attempts()) {
+            long previousUseMicros = Objects.requireNonNullElse(
+                    lastUseMicrosByConnection.put(
+                            new ConnectionId(attempt.client, attempt.site, attempt.connectMicros), attempt.startMicros),
+                    attempt.connectMicros);
             if (attempt.sqlState != null && !SqlStates.isExpected(attempt.sqlState)) {
                 violations.add(Check.UNEXPECTED_ERROR, attempt);
-            } else if (!hasFoundConnectionBroken(attempt)) {
+            } else if (!hasFoundConnectionBroken(attempt, previousUseMicros)) {
                 if (connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)) {
                     checkConnectedAttempt(attempt);
                 } else {
@@ -57,13 +66,18 @@ final class AvailabilityChecks {
         }
     }
 
-    /** A client learns only at its next attempt that an earlier fault has broken its idle connection. */
-    private boolean hasFoundConnectionBroken(Attempt attempt) {
+    /**
+     * A client learns only at its next attempt that an earlier fault has broken its idle connection. That fault must
+     * have ended by then, and the site must not have recovered from it before the connection's previous use.
+     */
+    private boolean hasFoundConnectionBroken(Attempt attempt, long previousUseMicros) {
         return SqlStates.isBrokenConnection(attempt.sqlState)
                 && attempt.longestWaitMicros <= RESPONSE_LIMIT_MICROS
                 && attempt.connectMicros < attempt.startMicros
-                && connectivity.isConnected(attempt.site, attempt.startMicros, attempt.endMicros)
-                && !connectivity.isConnected(attempt.site, attempt.connectMicros, attempt.startMicros);
+                && connectivity.getRecoveries().stream()
+                        .anyMatch(recovery -> recovery.site() == attempt.site
+                                && recovery.startMicros() <= attempt.startMicros
+                                && recovery.endMicros() > previousUseMicros);
     }
 
     private void checkConnectedAttempt(Attempt attempt) {

@@ -213,6 +213,21 @@ class HistoryAnalysisTest {
     }
 
     @Test
+    void excusesBrokenConnectionAtCutOffSiteOnlyIfItWasIdleSinceEarlierFault() {
+        addFault(Effect.UNAVAILABLE, 400, 900, 1);
+        addFault(Effect.CUT_OFF, 400, 900, 1);
+        addAttempt(30, append(X, 1));
+        setList(X, 1);
+        Attempt attempt = addAttempt(500);
+        setError(attempt, "08006");
+        assertFailures(Check.CUT_OFF_SERVICE);
+        addFault(Effect.UNAVAILABLE, 10, 20, 1);
+        assertFailures();
+        addAttempt(200).client = attempt.client;
+        assertFailures(Check.CUT_OFF_SERVICE);
+    }
+
+    @Test
     void excusesAllSitesWithoutMajority() {
         addAttempt(0);
         setError(addAttempt(100), "57P03");

@@ -2,11 +2,13 @@ package dev.ordo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.cli.cluster.FreePorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,20 @@ class MainTest {
                     1,
                     "port " + port + " is in use");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"create, notes.txt", "start, network.json"})
+    void createsNoClusterOverExistingFile(String command, String fileName) throws IOException {
+        Path file = Files.writeString(directory.resolve(fileName), "content");
+        var errorOutput = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setErr(new PrintWriter(errorOutput))
+                .execute("cluster", command, "--data-dir=" + directory, "--base-port=" + FreePorts.findBasePort());
+        assertThat(exitCode).isEqualTo(1);
+        assertThat(errorOutput.toString()).contains(file + " already exists");
+        assertThat(directory.toFile().list()).containsExactly(fileName);
+        assertThat(file).hasContent("content");
     }
 
     private void assertFailure(String arguments, int expectedExitCode, String expectedText) {

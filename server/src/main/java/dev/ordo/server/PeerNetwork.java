@@ -51,9 +51,8 @@ final class PeerNetwork implements Network, AutoCloseable {
                 protocolThread.getEventLoop(),
                 this::receiveMessage);
         try {
-            if (configuration.get(Setting.PEER_DATAGRAMS)
-                    && configuration.get(Setting.PEER_PROXY).isEmpty()) {
-                transport.enableDatagrams();
+            if (configuration.get(Setting.PEER_DATAGRAMS)) {
+                transport.enableDatagrams(configuration.get(Setting.PEER_PROXY).isPresent());
             }
         } catch (IOException exception) {
             transport.close();

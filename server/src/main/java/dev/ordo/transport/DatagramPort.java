@@ -36,15 +36,22 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
     private static final int MAX_DATAGRAMS_PER_READ = 256;
 
     private final int localId;
+    private final boolean isProxied;
     private final DatagramChannel socket;
     private final Channel channel;
     private final Transport.Receiver receiver;
     private final TransportCounters counters;
     private final Map<Integer, DatagramLink> links = new HashMap<>();
 
-    private DatagramPort(int localId, DatagramChannel socket, Transport.Receiver receiver, TransportCounters counters) {
+    private DatagramPort(
+            int localId,
+            DatagramChannel socket,
+            boolean isProxied,
+            Transport.Receiver receiver,
+            TransportCounters counters) {
         this.localId = localId;
         this.socket = socket;
+        this.isProxied = isProxied;
         this.receiver = receiver;
         this.counters = counters;
         channel = new NioDatagramChannel(socket);
@@ -52,7 +59,11 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
 
     /** Binds {@code address}, or returns nothing if the system's limit on receive buffers is too low. */
     static Optional<DatagramPort> open(
-            int localId, InetSocketAddress address, Transport.Receiver receiver, TransportCounters counters)
+            int localId,
+            InetSocketAddress address,
+            boolean isProxied,
+            Transport.Receiver receiver,
+            TransportCounters counters)
             throws IOException {
         DatagramChannel socket = DatagramChannel.open();
         try {
@@ -64,7 +75,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
                 socket.close();
                 return Optional.empty();
             }
-            return Optional.of(new DatagramPort(localId, socket.bind(address), receiver, counters));
+            return Optional.of(new DatagramPort(localId, socket.bind(address), isProxied, receiver, counters));
         } catch (IOException exception) {
             socket.close();
             throw exception;
@@ -88,8 +99,11 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
 
     /** Replaces the link to the peer. It sends nothing before it has the peer's secret. */
     DatagramLink createLink(int peerId, byte[] sendSecret, @Nullable InetSocketAddress peerAddress) {
+        InetSocketAddress destination = isProxied && peerAddress != null
+                ? new InetSocketAddress(peerAddress.getAddress(), peerAddress.getPort() + peerId)
+                : peerAddress;
         DatagramLink link =
-                new DatagramLink(localId, peerId, sendSecret, peerAddress, this::sendDatagram, receiver, counters);
+                new DatagramLink(localId, peerId, sendSecret, destination, this::sendDatagram, receiver, counters);
         links.put(peerId, link);
         return link;
     }

@@ -118,12 +118,14 @@ public final class Transport implements BulkTransport, Closeable {
     /**
      * Also carries the latency-critical lanes over UDP, on the same port number. Call it before any connection.
      *
+     * @param isProxied whether the peers' addresses are a proxy, which takes datagrams on its port plus the peer's id
      * @return false if the system permits too small a receive buffer
      */
-    public boolean enableDatagrams() throws IOException {
+    public boolean enableDatagrams(boolean isProxied) throws IOException {
         InetSocketAddress address = (InetSocketAddress) listener.getLocalAddress();
         try {
-            datagrams = DatagramPort.open(localId, address, receiver, counters).orElse(null);
+            datagrams = DatagramPort.open(localId, address, isProxied, receiver, counters)
+                    .orElse(null);
         } catch (IOException exception) {
             throw new IOException("cannot listen for UDP on %s: %s".formatted(address, exception), exception);
         }

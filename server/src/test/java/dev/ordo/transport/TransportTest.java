@@ -206,7 +206,8 @@ class TransportTest {
     void carriesMessagesInDatagramsOnceBothEndsAnswer() throws IOException {
         Node first = startNode(1, cluster.getConfiguration(1));
         Node second = startNode(2, cluster.getConfiguration(2));
-        assumeTrue(first.transport().enableDatagrams() && second.transport().enableDatagrams());
+        assumeTrue(
+                first.transport().enableDatagrams(false) && second.transport().enableDatagrams(false));
         connectNodes(first, second);
         byte[] message = new byte[5_000];
         new Random(1).nextBytes(message);

@@ -102,8 +102,9 @@ public final class ClusterCommand {
         }
     }
 
-    @Command(description = "Writes a new cluster's files without starting it.")
+    @Command(description = "Writes a new cluster's files into a new or empty directory, without starting it.")
     void create(@Mixin DirectoryOption option, @Mixin CreationOptions creation) throws IOException {
+        LocalCluster.checkAbsent(option.directory, "*");
         creation.create(option.directory, creation.createLayout());
     }
 
@@ -192,9 +193,16 @@ public final class ClusterCommand {
             @Option(names = "--jitter-ms", paramLabel = "MS", description = "A random extra delay of up to this much.")
                     double jitterMillis,
             @Option(names = "--mbit", paramLabel = "RATE", description = "Caps each link, each way, in Mbit/s.")
-                    double megabitsPerSecond)
+                    double megabitsPerSecond,
+            @Option(
+                            names = "--loss-percent",
+                            paramLabel = "PERCENT",
+                            description = "Drops this share of the datagrams.")
+                    double lossPercent)
             throws IOException, InterruptedException {
-        option.open().getNetwork().setConditions(parseSites(sites), extraDelayMillis, jitterMillis, megabitsPerSecond);
+        option.open()
+                .getNetwork()
+                .setConditions(parseSites(sites), extraDelayMillis, jitterMillis, megabitsPerSecond, lossPercent);
     }
 
     @Command(description = "Stops every process. The data stays.")

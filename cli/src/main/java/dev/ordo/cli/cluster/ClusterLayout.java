@@ -5,7 +5,7 @@ public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix)
     public static final int DEFAULT_BASE_PORT = 5440;
     public static final int DEFAULT_SITE_COUNT = 9;
     /** All ports lie between the base port and this many above it. */
-    public static final int PORT_RANGE = 60;
+    public static final int PORT_RANGE = 79;
 
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_SITE_COUNT = 19;
@@ -53,6 +53,11 @@ public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix)
     }
 
     int getEmulatorPort() {
-        return basePort + PORT_RANGE;
+        return basePort + 60;
+    }
+
+    /** Receives the datagrams for {@code site}, as the setting {@code peer.proxy} defines. */
+    int getEmulatorDatagramPort(int site) {
+        return getEmulatorPort() + site;
     }
 }

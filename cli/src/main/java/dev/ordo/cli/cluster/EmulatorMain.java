@@ -30,6 +30,7 @@ public final class EmulatorMain {
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors() / 8, layout.countSites() / 3), 1, 4);
         try (var emulator = new LinkEmulator(
                 layout.getEmulatorPort(),
+                layout::getEmulatorDatagramPort,
                 layout::getPeerPort,
                 JsonFiles.read(networkFile, Network.class),
                 threadCount)) {

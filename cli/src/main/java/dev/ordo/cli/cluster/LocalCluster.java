@@ -13,6 +13,7 @@ import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,7 @@ public final class LocalCluster {
     public static final String USER = "ordo";
     static final String LAYOUT_FILE = "cluster.json";
 
+    private static final String OWN_FILES_GLOB = "{site-*,authority,password,cluster.json,network*.json,emulator.*}";
     private static final String HOST = "127.0.0.1";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final int STATUS_TIMEOUT_MILLIS = 1000;
@@ -81,6 +83,7 @@ public final class LocalCluster {
             Map<String, String> settings,
             @Nullable Backup backup)
             throws IOException {
+        checkAbsent(directory, OWN_FILES_GLOB);
         PrivateFiles.createDirectories(directory);
         var cluster = new LocalCluster(directory.toRealPath(), layout);
         var sites = new ArrayList<ClusterInitializer.Site>();
@@ -105,6 +108,19 @@ public final class LocalCluster {
         PrivateFiles.createFile(cluster.getPasswordFile(), password + "\n");
         JsonFiles.write(directory.resolve(LAYOUT_FILE), layout);
         return cluster;
+    }
+
+    /** Throws if a file in {@code directory} matches {@code glob}. */
+    static void checkAbsent(Path directory, String glob) throws IOException {
+        if (Files.isDirectory(directory)) {
+            try (var files = Files.newDirectoryStream(directory, glob)) {
+                var iterator = files.iterator();
+                if (iterator.hasNext()) {
+                    throw new IOException(
+                            "%s already exists; choose a new or empty directory".formatted(iterator.next()));
+                }
+            }
+        }
     }
 
     /** Divides the machine among the sites. */
@@ -273,16 +289,30 @@ public final class LocalCluster {
     /** Returns the site's {@code /status}, or a missing node if it does not answer. */
     public JsonNode fetchReport(int site) {
         try {
-            var connection = URI.create("http://%s:%d/status".formatted(HOST, layout.getAdminPort(site)))
-                    .toURL()
-                    .openConnection();
-            connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
-            connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
-            try (var input = connection.getInputStream()) {
-                return JsonFiles.JSON.readTree(input);
-            }
+            return JsonFiles.JSON.readTree(fetchPage(site, "status"));
         } catch (IOException _) {
             return JsonFiles.JSON.missingNode();
+        }
+    }
+
+    /** Returns the value of the site's metric {@code name}, which has no labels. */
+    public double fetchMetric(int site, String name) throws IOException {
+        return fetchPage(site, "metrics")
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .findFirst()
+                .orElseThrow(() -> new IOException("site %d has no metric %s".formatted(site, name)));
+    }
+
+    private String fetchPage(int site, String path) throws IOException {
+        var connection = URI.create("http://%s:%d/%s".formatted(HOST, layout.getAdminPort(site), path))
+                .toURL()
+                .openConnection();
+        connection.setConnectTimeout(STATUS_TIMEOUT_MILLIS);
+        connection.setReadTimeout(STATUS_TIMEOUT_MILLIS);
+        try (var input = connection.getInputStream()) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 

@@ -41,7 +41,7 @@ public final class NetworkControl {
                             0,
                             layout.countSites(),
                             (source, destination) ->
-                                    new Link(layout.matrix().getDelayMillis(source, destination), 0, 0, false)));
+                                    new Link(layout.matrix().getDelayMillis(source, destination), 0, 0, 0, false)));
             process.start(JVM_OPTIONS);
             waitForRevision(0);
         }
@@ -84,7 +84,11 @@ public final class NetworkControl {
 
     /** Replaces the conditions of each link from or to one of {@code sites}. Zeros restore the layout's delays. */
     public void setConditions(
-            Set<Integer> sites, double extraDelayMillis, double jitterMillis, double megabitsPerSecond)
+            Set<Integer> sites,
+            double extraDelayMillis,
+            double jitterMillis,
+            double megabitsPerSecond,
+            double lossPercent)
             throws IOException, InterruptedException {
         sites.forEach(layout::checkSite);
         Network network = readNetwork();
@@ -95,6 +99,7 @@ public final class NetworkControl {
                             layout.matrix().getDelayMillis(source, destination) + extraDelayMillis,
                             jitterMillis,
                             megabitsPerSecond,
+                            lossPercent,
                             link.isBlocked())
                     : link;
         }));

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import org.HdrHistogram.Recorder;
 
 /** One direction of a proxied connection: the bytes in flight, each with its arrival time. */
-final class DelayedStream {
+final class DelayedStream implements TrafficSource {
     /** Limits a connection to this much per one-way delay, as a TCP window does. */
     private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
@@ -32,8 +32,8 @@ final class DelayedStream {
         segments.add(new Segment(bytes, link.transmit(bytes.remaining(), nowNanos)));
     }
 
-    /** Takes what the source has sent, and returns whether more may be waiting. */
-    boolean read(ByteBuffer buffer) {
+    @Override
+    public boolean read(ByteBuffer buffer) {
         long nowNanos = System.nanoTime();
         int limit = link.getReadLimit(nowNanos);
         if (isSourceEnded || limit == 0 || bytesInFlight >= MAX_BYTES_IN_FLIGHT) {

@@ -6,14 +6,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Recorder;
 
 /**
- * Forwards a share of the connections on one thread. It polls, because a selector's timeout has a resolution of a
+ * Forwards a share of the connections and datagrams on one thread. It polls, because a selector's timeout has a resolution of a
  * millisecond, and because senders then wake no thread.
  */
 final class ForwardingLoop implements Runnable {
@@ -27,11 +29,16 @@ final class ForwardingLoop implements Runnable {
     private final Selector selector = Selector.open();
     private final Queue<Connection> newConnections = new ConcurrentLinkedQueue<>();
     private final List<Connection> connections = new ArrayList<>();
+    private final List<SelectionKey> readyKeys = new ArrayList<>();
     private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(256 * 1024);
     private final Recorder latenessMicros;
-    private boolean hasMoreInput;
+    private final List<DatagramRelay> relays;
 
-    ForwardingLoop(Recorder latenessMicros) throws IOException {
+    ForwardingLoop(List<DatagramRelay> relays, Recorder latenessMicros) throws IOException {
+        this.relays = relays;
+        for (DatagramRelay relay : relays) {
+            relay.socket.register(selector, SelectionKey.OP_READ, relay);
+        }
         this.latenessMicros = latenessMicros;
     }
 
@@ -44,9 +51,11 @@ final class ForwardingLoop implements Runnable {
         try (selector) {
             while (!Thread.interrupted()) {
                 registerNewConnections();
-                hasMoreInput = false;
-                selector.selectNow(key -> hasMoreInput |= ((DelayedStream) key.attachment()).read(readBuffer));
+                boolean hasMoreInput = readSources();
                 deliverSegments();
+                for (DatagramRelay relay : relays) {
+                    relay.deliver(System.nanoTime());
+                }
                 if (!hasMoreInput) {
                     LockSupport.parkNanos(connections.isEmpty() ? IDLE_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
                 }
@@ -57,6 +66,19 @@ final class ForwardingLoop implements Runnable {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Returns whether more input may be waiting. */
+    private boolean readSources() throws IOException {
+        boolean hasMoreInput = false;
+        selector.selectNow(readyKeys::add);
+        // In a fixed order, one connection of a capped link would starve the others.
+        Collections.shuffle(readyKeys, ThreadLocalRandom.current());
+        for (SelectionKey key : readyKeys) {
+            hasMoreInput |= ((TrafficSource) key.attachment()).read(readBuffer);
+        }
+        readyKeys.clear();
+        return hasMoreInput;
     }
 
     private void registerNewConnections() throws IOException {

@@ -1,5 +1,6 @@
 package dev.ordo.cli.emulator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -18,30 +20,50 @@ import org.HdrHistogram.Recorder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts the sites' connections on one loopback port, and routes each by the site ids in its plaintext preamble. */
+/**
+ * Accepts the sites' connections on one loopback port, and routes each by the site ids in its plaintext preamble.
+ * Datagrams arrive on a port for each destination site.
+ */
 public final class LinkEmulator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LinkEmulator.class);
     private static final int PREAMBLE_BYTES = 16;
     private static final int SOURCE_OFFSET = 6;
     private static final int DESTINATION_OFFSET = 8;
+    private static final int RECEIVE_BUFFER_BYTES = 8 << 20;
     private static final Duration BLOCK_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ServerSocketChannel listener = ServerSocketChannel.open();
     private final IntUnaryOperator peerPortOfSite;
     private final List<List<LinkState>> links;
+    private final List<DatagramChannel> datagramSockets = new ArrayList<>();
     private final List<ForwardingLoop> loops = new ArrayList<>();
     private final List<Thread> threads = new ArrayList<>();
     private final Recorder latenessMicros = new Recorder(2);
 
-    public LinkEmulator(int port, IntUnaryOperator peerPortOfSite, Network network, int threadCount)
+    public LinkEmulator(
+            int port,
+            IntUnaryOperator datagramPortOfSite,
+            IntUnaryOperator peerPortOfSite,
+            Network network,
+            int threadCount)
             throws IOException {
         this.peerPortOfSite = peerPortOfSite;
         this.links = network.links().stream()
                 .map(row -> row.stream().map(LinkState::new).toList())
                 .toList();
-        listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1024);
+        listener.bind(getLoopbackAddress(port), 1024);
+        for (int site = 1; site <= links.size(); site++) {
+            DatagramChannel socket =
+                    DatagramChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
+            socket.bind(getLoopbackAddress(datagramPortOfSite.applyAsInt(site))).configureBlocking(false);
+            datagramSockets.add(socket);
+        }
         for (int index = 0; index < threadCount; index++) {
-            loops.add(new ForwardingLoop(latenessMicros));
+            var relays = new ArrayList<DatagramRelay>();
+            for (int site = index + 1; site <= links.size(); site += threadCount) {
+                relays.add(createRelay(site));
+            }
+            loops.add(new ForwardingLoop(relays, latenessMicros));
             threads.add(Thread.ofPlatform().name("forward-" + index).start(loops.getLast()));
         }
         threads.add(Thread.ofPlatform().name("accept").start(this::acceptConnections));
@@ -49,6 +71,10 @@ public final class LinkEmulator implements AutoCloseable {
 
     public int getPort() {
         return listener.socket().getLocalPort();
+    }
+
+    int getDatagramPort(int site) {
+        return datagramSockets.get(site - 1).socket().getLocalPort();
     }
 
     public void setNetwork(Network network) {
@@ -68,6 +94,22 @@ public final class LinkEmulator implements AutoCloseable {
     public void close() throws IOException {
         listener.close();
         threads.forEach(Thread::interrupt);
+        threads.forEach(Uninterruptibles::joinUninterruptibly);
+        for (DatagramChannel socket : datagramSockets) {
+            socket.close();
+        }
+    }
+
+    private static InetSocketAddress getLoopbackAddress(int port) {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    }
+
+    private DatagramRelay createRelay(int site) {
+        return new DatagramRelay(
+                datagramSockets.get(site - 1),
+                getLoopbackAddress(peerPortOfSite.applyAsInt(site)),
+                datagramSockets,
+                links.stream().map(row -> row.get(site - 1)).toList());
     }
 
     private LinkState getLinkState(int source, int destination) {
@@ -117,8 +159,7 @@ public final class LinkEmulator implements AutoCloseable {
         while (forwardLink.isBlocked() || backwardLink.isBlocked()) {
             Thread.sleep(BLOCK_POLL_INTERVAL);
         }
-        var outgoing = SocketChannel.open(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPortOfSite.applyAsInt(destination)));
+        var outgoing = SocketChannel.open(getLoopbackAddress(peerPortOfSite.applyAsInt(destination)));
         outgoing.setOption(StandardSocketOptions.TCP_NODELAY, true);
         incoming.setOption(StandardSocketOptions.TCP_NODELAY, true);
         var forward = new DelayedStream(incoming, outgoing, forwardLink);

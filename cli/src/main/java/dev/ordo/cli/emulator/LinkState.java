@@ -2,7 +2,7 @@ package dev.ordo.cli.emulator;
 
 import java.util.concurrent.ThreadLocalRandom;
 
-/** The conditions and the transmit queue that all connections in one direction between two sites share. */
+/** The conditions and the transmit queue that all connections and datagrams in one direction between two sites share. */
 final class LinkState {
     /** A capped link accepts no more data while its queue is this long. */
     private static final long MAX_QUEUE_NANOS = 5_000_000;
@@ -31,6 +31,13 @@ final class LinkState {
             return MAX_READ_BYTES;
         }
         return queueEndNanos - nowNanos > MAX_QUEUE_NANOS ? 0 : CAPPED_READ_BYTES;
+    }
+
+    /** Decides whether a datagram that is sent now is lost: to a block, to a full queue, or at random. */
+    boolean dropsDatagram(long nowNanos) {
+        return isBlocked()
+                || getReadLimit(nowNanos) == 0
+                || ThreadLocalRandom.current().nextDouble(100) < link.lossPercent();
     }
 
     /** Queues {@code byteCount} bytes, and returns their arrival time. */

@@ -167,7 +167,7 @@ final class FaultInjector {
     void repair() throws IOException, InterruptedException {
         log("repair");
         cluster.getNetwork().heal();
-        cluster.getNetwork().setConditions(getAllSites(), 0, 0, 0);
+        cluster.getNetwork().setConditions(getAllSites(), 0, 0, 0, 0);
         for (int site : pausedSites) {
             cluster.resumeSite(site);
         }

@@ -1,7 +1,5 @@
 package dev.ordo.cli.faults;
 
-import dev.ordo.bench.Endpoint;
-import dev.ordo.checker.Burst;
 import dev.ordo.checker.HistoryAnalysis;
 import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
@@ -10,16 +8,16 @@ import dev.ordo.cli.bench.TargetOptions;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ordo history}. */
-@Command(name = "history", description = "Records what clients send and receive, and checks it against the promises.")
+@Command(
+        name = "history",
+        description = "Records what clients send and receive, and checks it against the promises.",
+        subcommands = BurstCommand.class)
 public final class HistoryCommand {
-    static final String BURST_READY = "ready";
-
     @Command(name = "init", description = "Replaces the table history_lists, and deletes the last history's files.")
     void initializeHistory(@Mixin TargetOptions target) throws IOException, SQLException {
         ListTable.create(target.getEndpoints(false).getFirst(), new HistoryDirectory(target.getResultDirectory()));
@@ -84,34 +82,5 @@ public final class HistoryCommand {
         HistoryAnalysis analysis = HistoryAnalysis.analyze(directory, Duration.ofMillis(clockSkewMillis));
         analysis.print(System.out);
         return analysis.getFailedChecks().isEmpty() ? 0 : 1;
-    }
-
-    @Command(
-            name = "burst",
-            description =
-                    "Opens many connections to one site, prints `ready`, and sends an append on each when standard input ends.")
-    void sendBurst(
-            @Mixin TargetOptions target,
-            @Option(
-                            names = "--site",
-                            paramLabel = "N",
-                            required = true,
-                            description = "The site that receives the appends.")
-                    int site,
-            @Option(names = "--connections", paramLabel = "N", required = true, description = "The number of appends.")
-                    int connectionCount)
-            throws IOException, SQLException, InterruptedException {
-        List<Endpoint> endpoints = target.getEndpoints(false);
-        if (site < 1 || site > endpoints.size()) {
-            throw new IllegalArgumentException("--site must be between 1 and " + endpoints.size());
-        }
-        var directory = new HistoryDirectory(target.getResultDirectory());
-        try (var burst = new Burst(endpoints.get(site - 1), site, connectionCount, directory)) {
-            burst.prepare();
-            System.out.println(BURST_READY);
-            System.in.readAllBytes();
-            burst.send();
-            burst.resolveRequests(endpoints);
-        }
     }
 }

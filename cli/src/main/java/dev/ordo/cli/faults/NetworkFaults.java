@@ -4,11 +4,13 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
-/** Partitions of each shape, and slow links. */
+/** Partitions of each shape, and slow or lossy links. */
 final class NetworkFaults {
     private static final int FLAP_COUNT = 6;
+    private static final String RESTORED_DATAGRAMS_METRIC = "ordo_peer_restored_datagrams_total";
 
     private NetworkFaults() {}
 
@@ -85,8 +87,24 @@ final class NetworkFaults {
         Set<Integer> site = Set.of(faults.random.nextBoolean() ? faults.findSequencer() : faults.chooseFollower());
         faults.expectOutage(site);
         faults.log("slow down the links of " + site);
-        faults.cluster.getNetwork().setConditions(site, 200, 100, 0.5);
+        faults.cluster.getNetwork().setConditions(site, 200, 100, 0.5, 0);
         Thread.sleep(faults.chooseDuration(6000, 9000));
+    }
+
+    /** All links drop 1% of their datagrams. No site is excused, and parity must restore datagrams at each. */
+    static void dropDatagrams(FaultInjector faults) throws IOException, InterruptedException {
+        var restoredCounts = new TreeMap<Integer, Double>();
+        for (int site : faults.getAllSites()) {
+            restoredCounts.put(site, faults.cluster.fetchMetric(site, RESTORED_DATAGRAMS_METRIC));
+        }
+        faults.log("drop 1% of the datagrams");
+        faults.cluster.getNetwork().setConditions(faults.getAllSites(), 0, 0, 0, 1);
+        Thread.sleep(chooseLength(faults));
+        for (var count : restoredCounts.entrySet()) {
+            faults.waitUntil(
+                    "site %d restores a datagram, which needs net.core.rmem_max >= 4194304".formatted(count.getKey()),
+                    () -> faults.cluster.fetchMetric(count.getKey(), RESTORED_DATAGRAMS_METRIC) > count.getValue());
+        }
     }
 
     private static void flap(FaultInjector faults, BiPredicate<Integer, Integer> isBlocked)

@@ -42,7 +42,9 @@ public enum Scenario {
     REJOIN_KILL_SEQUENCER,
     REJOIN_KILL_ALL,
     SCHEMA_CHANGE,
-    VIEW_CHANGE_CRASH;
+    VIEW_CHANGE_CRASH,
+    PACKET_LOSS,
+    OVERLOAD;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
     static Scenario parse(String name) {
@@ -101,6 +103,8 @@ public enum Scenario {
             case REJOIN_KILL_ALL -> RejoinFaults.startJoinerFirst(faults);
             case SCHEMA_CHANGE -> SchemaFaults.killDuringSchemaChange(faults);
             case VIEW_CHANGE_CRASH -> new ViewChangeCrash(faults, inFlightCount).run();
+            case PACKET_LOSS -> NetworkFaults.dropDatagrams(faults);
+            case OVERLOAD -> new Overload(faults).run();
         }
     }
 

@@ -2,7 +2,6 @@ package dev.ordo.cli.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
-import dev.ordo.cli.Main;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,9 +70,7 @@ final class ViewChangeCrash {
                     Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                     "-XX:+UseSerialGC",
                     "-XX:ActiveProcessorCount=2",
-                    Main.class.getName(),
-                    "history",
-                    "burst",
+                    BurstCommand.class.getName(),
                     "--data-dir=" + faults.cluster.getPasswordFile().getParent(),
                     "--results=" + faults.history.getPath(),
                     "--site=" + site,
@@ -82,7 +79,7 @@ final class ViewChangeCrash {
             bursts.add(builder.redirectError(ProcessBuilder.Redirect.INHERIT).start());
         }
         for (Process burst : bursts) {
-            if (!HistoryCommand.BURST_READY.equals(burst.inputReader().readLine())) {
+            if (!BurstCommand.READY.equals(burst.inputReader().readLine())) {
                 throw new IOException("a burst process could not open its connections");
             }
         }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class LinkEmulatorTest {
-    private static final Link OPEN_LINK = new Link(0, 0, 0, false);
+    private static final Link OPEN_LINK = new Link(0, 0, 0, 0, false);
 
     private ServerSocket listener;
     private LinkEmulator emulator;
@@ -29,7 +29,8 @@ class LinkEmulatorTest {
     @BeforeEach
     void connectThroughEmulator() throws IOException {
         listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        emulator = new LinkEmulator(0, _ -> listener.getLocalPort(), Network.create(0, 2, (_, _) -> OPEN_LINK), 1);
+        emulator =
+                new LinkEmulator(0, _ -> 0, _ -> listener.getLocalPort(), Network.create(0, 2, (_, _) -> OPEN_LINK), 1);
         source = new Socket(InetAddress.getLoopbackAddress(), emulator.getPort());
         byte[] preamble = ByteBuffer.allocate(16)
                 .putChar(6, (char) 1)
@@ -50,19 +51,19 @@ class LinkEmulatorTest {
 
     @Test
     void neverDeliversBeforeTheDelay() throws Exception {
-        setForwardLink(new Link(80, 0, 0, false));
+        setForwardLink(new Link(80, 0, 0, 0, false));
         assertThat(transferRandomBytes(1)).isGreaterThanOrEqualTo(Duration.ofMillis(80));
     }
 
     @Test
     void keepsByteOrderUnderJitter() throws Exception {
-        setForwardLink(new Link(1, 10, 0, false));
+        setForwardLink(new Link(1, 10, 0, 0, false));
         assertThat(transferRandomBytes(20_000_000)).isPositive();
     }
 
     @Test
     void capsBandwidth() throws Exception {
-        setForwardLink(new Link(0, 0, 16, false));
+        setForwardLink(new Link(0, 0, 16, 0, false));
         assertThat(transferRandomBytes(1_000_000)).isGreaterThanOrEqualTo(Duration.ofMillis(500));
     }
 
