@@ -100,7 +100,7 @@ final class BaseCursor implements AutoCloseable {
             }
             Thread.onSpinWait();
         }
-        rocksCursor = new RocksCursor(base, from, to, reverse, mode);
+        rocksCursor = new RocksCursor(base, from, to, reverse, mode, end != null);
     }
 
     private void leavePage(Page current) {

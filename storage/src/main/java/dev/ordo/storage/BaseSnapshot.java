@@ -87,14 +87,14 @@ final class BaseSnapshot {
     }
 
     /** Returns an iterator that accepts the upper bound {@code to}, which is null or not empty. */
-    RocksIteratorHandle acquireIterator(byte @Nullable [] to, ReadMode mode) {
+    RocksIteratorHandle acquireIterator(byte @Nullable [] to, ReadMode mode, boolean fillsCache) {
         int boundCapacity = to == null ? 0 : Math.max(to.length, RocksIteratorHandle.POOLED_BOUND_BYTES);
-        RocksIteratorHandle pooled = boundCapacity == RocksIteratorHandle.POOLED_BOUND_BYTES
+        RocksIteratorHandle pooled = RocksIteratorHandle.isPoolable(boundCapacity, fillsCache)
                 ? pool.getAndSet(getPoolSlot(mode), null)
                 : null;
         return pooled != null
                 ? pooled
-                : new RocksIteratorHandle(context.database().db, getOptions(mode), boundCapacity);
+                : new RocksIteratorHandle(context.database().db, getOptions(mode), boundCapacity, fillsCache);
     }
 
     void releaseIterator(RocksIteratorHandle iterator, ReadMode mode) {

@@ -174,7 +174,7 @@ final class RangeCacheUpdater implements AutoCloseable {
             BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, int maxBytes) {
         List<Page.Row> rows = new ArrayList<>();
         int sizeBytes = 0;
-        try (RocksCursor cursor = new RocksCursor(base, from, to, reverse, ReadMode.BLOCKING)) {
+        try (RocksCursor cursor = new RocksCursor(base, from, to, reverse, ReadMode.BLOCKING, false)) {
             while (cursor.next()) {
                 Page.Row row = new Page.Row(cursor.getKey(), cursor.getRow());
                 if (!row.isCacheable() || (sizeBytes += row.getSizeBytes()) > maxBytes) {

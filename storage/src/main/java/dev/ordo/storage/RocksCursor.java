@@ -11,16 +11,19 @@ final class RocksCursor implements AutoCloseable {
     private final byte @Nullable [] to;
     private final boolean reverse;
     private final ReadMode mode;
+    private final boolean fillsCache;
 
     private @Nullable RocksIteratorHandle iterator;
     private byte @Nullable [] key;
 
-    RocksCursor(BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+    RocksCursor(
+            BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode, boolean fillsCache) {
         this.base = base;
         this.from = from;
         this.to = to;
         this.reverse = reverse;
         this.mode = mode;
+        this.fillsCache = fillsCache;
     }
 
     /** Advances to the next row. It must not be called again after it has returned false or thrown. */
@@ -29,7 +32,7 @@ final class RocksCursor implements AutoCloseable {
         if (current != null) {
             current.advance(reverse);
         } else if (Keys.isBelow(from, to)) {
-            iterator = current = base.acquireIterator(to, mode);
+            iterator = current = base.acquireIterator(to, mode, fillsCache);
             current.seek(from, to, reverse);
         } else {
             return false;

@@ -20,15 +20,16 @@ final class RocksIteratorHandle implements AutoCloseable {
     private final @Nullable ByteBuffer boundBytes;
     private final @Nullable DirectSlice bound;
     private final RocksIterator iterator;
+    private final boolean isPoolable;
     private final byte[] buffer = new byte[1024];
 
     /** Creates an iterator for upper bounds of up to {@code boundCapacity} bytes, or for none if that is 0. */
-    RocksIteratorHandle(RocksDB db, ReadOptions template, int boundCapacity) {
-        options = new ReadOptions(template);
+    RocksIteratorHandle(RocksDB db, ReadOptions template, int boundCapacity, boolean fillsCache) {
+        options = new ReadOptions(template).setFillCache(fillsCache);
+        isPoolable = isPoolable(boundCapacity, fillsCache);
         if (boundCapacity == 0) {
             boundBytes = null;
             bound = null;
-            options.setFillCache(false);
         } else {
             boundBytes = ByteBuffer.allocateDirect(boundCapacity);
             bound = new DirectSlice(boundBytes, boundCapacity);
@@ -37,8 +38,12 @@ final class RocksIteratorHandle implements AutoCloseable {
         iterator = db.newIterator(options);
     }
 
+    static boolean isPoolable(int boundCapacity, boolean fillsCache) {
+        return fillsCache && boundCapacity == POOLED_BOUND_BYTES;
+    }
+
     boolean isPoolable() {
-        return boundBytes != null && boundBytes.capacity() == POOLED_BOUND_BYTES;
+        return isPoolable;
     }
 
     void seek(byte[] from, byte @Nullable [] to, boolean reverse) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.NativeLibraryLoader;
@@ -27,9 +26,11 @@ final class RocksResources implements AutoCloseable {
     static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
 
+    private static final int LEVEL0_COMPACTION_FILES = 4;
+
     /**
-     * For level 0, and then from the first level in use, which holds up to 256 MB. ZSTD thus begins when a store outgrows
-     * about 2.5 GB. A smaller one rewrites its last level too often to pay for it; see journal/range-cache.md.
+     * For level 0, and then from the first level in use. ZSTD thus begins when a store outgrows 40 write buffers. A
+     * smaller one rewrites its last level too often to pay for it. An explicit level would also select LZ4's slow mode.
      */
     private static final List<CompressionType> COMPRESSION_BY_LEVEL = List.of(
             CompressionType.LZ4_COMPRESSION,
@@ -82,21 +83,23 @@ final class RocksResources implements AutoCloseable {
     }
 
     private ColumnFamilyOptions createRowOptions(StoreOptions options, Properties properties) {
-        // The Java API has no setters for these two cache policies, so they are given as text. New files enter the
-        // block cache as they are written and deleted ones leave it, so a compaction causes no burst of misses.
+        // Each compaction of level 0 rewrites most of the next level, so large buffers divide that work.
+        long writeBufferBytes = Math.clamp(options.blockCacheBytes() / 16, 64 * MIB, 256 * MIB);
+        // The Java API has no setters for these two cache policies, so they are given as text. Flushed files, which
+        // every scan outside the range cache consults, enter the block cache at once, and deleted files leave it.
         properties.setProperty("uncache_aggressiveness", "1000");
         properties.setProperty(
                 "block_based_table_factory",
-                "{block_cache=" + options.blockCacheBytes() + ";prepopulate_block_cache=kFlushAndCompaction;"
+                "{block_cache=" + options.blockCacheBytes() + ";prepopulate_block_cache=kFlushOnly;"
                         + "block_size=4096;filter_policy=bloomfilter:10;data_block_index_type=kDataBlockBinaryAndHash}");
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
-                .setCompressionOptions(register(new CompressionOptions()).setLevel(1))
-                .setWriteBufferSize(64 * MIB)
+                .setWriteBufferSize(writeBufferBytes)
+                .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILES * writeBufferBytes)
                 .setMaxWriteBufferNumber(4)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
-                .setLevel0FileNumCompactionTrigger(3)
+                .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILES)
                 .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
                 .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
     }
