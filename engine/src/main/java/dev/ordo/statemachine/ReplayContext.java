@@ -35,7 +35,7 @@ final class ReplayContext implements ExecutionContext {
     /** By tag: the index in capturedValues at which the search for its next value starts. */
     private @Nullable Map<Long, Integer> nextIndexByTag;
 
-    private @Nullable DeferredConstraints deferredConstraints;
+    private final DeferredConstraints deferredConstraints = new DeferredConstraints();
     private long chargedRowCount;
 
     ReplayContext(long transactionTimestamp, int clusterVersion) {
@@ -51,7 +51,7 @@ final class ReplayContext implements ExecutionContext {
     }
 
     boolean hasDeferredChecks() {
-        return deferredConstraints != null && !deferredConstraints.isEmpty();
+        return !deferredConstraints.isEmpty();
     }
 
     private long takeCapturedValue(long tag) {
@@ -168,9 +168,7 @@ final class ReplayContext implements ExecutionContext {
 
     @Override
     public DeferredConstraints getDeferredConstraints() {
-        if (deferredConstraints == null) {
-            deferredConstraints = new DeferredConstraints();
-        }
+
         return deferredConstraints;
     }
 

@@ -28,7 +28,7 @@ public record PgServerConfig(
         int workerThreadCount,
         Duration authenticationTimeout,
         byte[] mockSaltKey) {
-    public static final int DEFAULT_MAX_CONNECTIONS = 20_000;
+
     public static final int DEFAULT_MAX_MESSAGE_BYTES = 16 << 20;
     public static final int DEFAULT_WORKER_THREAD_COUNT = 64;
     public static final Duration DEFAULT_AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);

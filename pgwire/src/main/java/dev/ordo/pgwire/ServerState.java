@@ -45,10 +45,7 @@ final class ServerState {
 
     /** Returns the session's process id, or throws if the server accepts no further session. */
     synchronized int registerSession(SessionHandler session) {
-        if (isDraining) {
-            refusedConnectionCount.increment();
-            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the site is shutting down; use another site");
-        }
+        checkNotDraining();
         if (sessionsByProcessId.size() >= config.maxConnections()) {
             refusedConnectionCount.increment();
             throw new SqlException(
@@ -59,6 +56,14 @@ final class ServerState {
             lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
         } while (sessionsByProcessId.putIfAbsent(lastProcessId, session) != null);
         return lastProcessId;
+    }
+
+    /** Raises 57P03 once the server refuses new sessions. */
+    void checkNotDraining() {
+        if (isDraining) {
+            refusedConnectionCount.increment();
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the site is shutting down; use another site");
+        }
     }
 
     synchronized void unregisterSession(int processId) {

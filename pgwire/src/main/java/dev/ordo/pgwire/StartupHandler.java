@@ -167,6 +167,8 @@ final class StartupHandler extends ConnectionHandler {
             throw new SqlException(
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"".formatted(userName));
         }
+        // libpq moves on to its next host after 57P03 only if that precedes AuthenticationOk.
+        server.checkNotDraining();
         writer.writeAuthenticationSuccess(serverFinalMessage);
         isAuthenticated = true;
         SessionHandler session = new SessionHandler(this, parameters, getClientAddress());

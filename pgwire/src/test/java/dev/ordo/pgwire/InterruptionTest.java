@@ -8,12 +8,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Cancellation, timeouts, backpressure and the drain. */
 class InterruptionTest extends ServerFixture {
     private static final int CANCEL_REQUEST = 80877102;
+    private static final int SSL_REQUEST = 80877103;
     private static final String ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000)";
     private static final String ENDLESS_RESULT = "SELECT n, repeat('x', 1000) FROM generate_series(1, 1000000000000) n";
 
@@ -135,5 +137,18 @@ class InterruptionTest extends ServerFixture {
         assertThat(client.query("COMMIT")).containsExactly("C:COMMIT", "Z:I");
         assertThat(client.readUntilReady()).containsExactly("E:57P01", WireClient.END_OF_STREAM);
         drain.join();
+    }
+
+    @Test
+    void drainRefusesALoginBeforeAuthenticationOk() throws IOException {
+        try (WireClient lateClient = server.openSocket()) {
+            // The answer proves that the connection has been accepted.
+            lateClient.addPacket(SSL_REQUEST).send();
+            assertThat(lateClient.input.read()).isEqualTo('N');
+            server.server.drain(Duration.ofMinutes(1));
+
+            assertThat(lateClient.logIn("ordo", TestServer.PASSWORD, Map.of()))
+                    .containsExactly("E:57P03", WireClient.END_OF_STREAM);
+        }
     }
 }
