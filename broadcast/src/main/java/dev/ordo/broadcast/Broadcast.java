@@ -87,7 +87,7 @@ public final class Broadcast {
         election = new Election(site, peers, log, disk, vote);
         delivery = new Delivery(site, log, disk, listener, recoveredLog);
         outbox = new Outbox(site, peers, log, election);
-        submissions = new Submissions(site, outbox, log, pool, election);
+        submissions = new Submissions(site, peers, outbox, log, pool, election);
         sequencer = new Sequencer(site, peers, log, disk, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
         stability = new Stability(site, peers, log, disk, election, outbox);
@@ -298,6 +298,9 @@ public final class Broadcast {
 
     private void handleMessage(Peer peer, Message message, boolean isDirect) {
         switch (message) {
+            // A removed site can still connect. It may neither read rows nor steer the cluster.
+            case Submission _, PayloadRequest _, Handover _, ConfigurationRequest _
+            when !SiteSet.contains(log.getRecipientSet(), peer.id) -> {}
             case Submission submission -> pool.add(submission.payload());
             case Order order -> {
                 if (election.observeSequencer(peer, order.view())) {
@@ -334,7 +337,7 @@ public final class Broadcast {
     }
 
     private void runTimers() {
-        peers.updateRoutes();
+        boolean hasRouteChanged = peers.updateRoutes();
         pool.prune(log.getStableState());
         rejoining.runTimers(delivery.awaitsState());
         election.runTimers(heartbeats.isEligible(), placement.getAdvertisedCostMillis());
@@ -345,7 +348,7 @@ public final class Broadcast {
         submissions.runTimers();
         membership.runTimers();
         placement.runTimers(heartbeats.isShuttingDown());
-        heartbeats.runTimers();
+        heartbeats.runTimers(hasRouteChanged);
     }
 
     /** Repeats this site's requests for a rejoin and for a configuration until the log answers them. */

@@ -54,8 +54,13 @@ final class DiskQueue {
     }
 
     boolean isStalled() {
+        return getOldestWriteAgeNanos() > site.settings.diskTimeoutNanos();
+    }
+
+    /** Returns for how long the oldest write has been unsynced, or 0. */
+    long getOldestWriteAgeNanos() {
         Write oldestWrite = unsyncedWrites.peekFirst();
-        return oldestWrite != null && site.getNanosSince(oldestWrite.issuedNanos) > site.settings.diskTimeoutNanos();
+        return oldestWrite == null ? 0 : site.getNanosSince(oldestWrite.issuedNanos);
     }
 
     boolean hasCapacity() {

@@ -17,6 +17,12 @@ final class Election {
     /** Candidates of this rank or worse differ only by their random delay. */
     private static final int MAX_RANK = 3;
 
+    /**
+     * A sequencer without a majority resigns after this many failure timeouts. It is in no hurry, because its peers may
+     * only be paused, and those that run replace it without its help.
+     */
+    private static final int RESIGNATION_TIMEOUTS = 3;
+
     private record Candidacy(LogPosition lastPosition, long placementCostMillis, int siteId) {
         static final Comparator<Candidacy> BEST_FIRST = Comparator.comparing(Candidacy::lastPosition)
                 .reversed()
@@ -46,7 +52,9 @@ final class Election {
     private long requestedNanos;
     private long campaignDeadlineNanos;
     private int failedCampaignCount;
-    private long electedNanos;
+    /** When this site last reached a majority that votes, or was not the sequencer. */
+    private long majorityNanos;
+
     private long ineligibleNanos;
     /** Since when a majority has been willing to vote for this site, or 0. */
     private long preVotedNanos;
@@ -98,10 +106,31 @@ final class Election {
                 || (sequencerId != 0 && peers.get(sequencerId).isAlive());
     }
 
-    /** Returns whether direct links connect this site with a majority that votes. */
-    boolean hasDirectMajority() {
-        return log.isMajority(peers.selectWithSelf(
-                peer -> peer.isDirectlyConnected() && peer.getStanding().isVoting()));
+    /** Returns whether the peer is connected, and is not unresponsive while a majority is responsive. */
+    boolean isAvailable(Peer peer) {
+        return peer.isConnected && !isSuspected(peer);
+    }
+
+    /** Returns whether the sequencer's assignments are held back, so that the logs stand still for an election. */
+    boolean suspectsSequencer() {
+        return role == Role.FOLLOWER && sequencerId != 0 && isSuspected(peers.get(sequencerId));
+    }
+
+    /**
+     * Returns whether this site's links suffice for a sequencer. It must reach a majority that acks. Relays count only while
+     * no eligible site has direct links to a majority, since such a site reaches every other through at most one relay.
+     */
+    boolean hasSufficientLinks() {
+        return log.isMajority(peers.selectWithSelf(Peer::canAck))
+                && (hasDirectMajority(site.id, peers.getRoundTripMicros()) || !hasWellConnectedPeer());
+    }
+
+    /** Returns whether an eligible peer has direct links to a majority. */
+    boolean hasWellConnectedPeer() {
+        return peers.select(peer -> isAvailable(peer)
+                        && peer.getStanding().isEligible()
+                        && hasDirectMajority(peer.id, peer.report.roundTripMicros()))
+                != SiteSet.EMPTY;
     }
 
     /** Returns this site's pre-vote. */
@@ -109,7 +138,7 @@ final class Election {
         return isVoting
                 && role == Role.FOLLOWER
                 && disk.isVoteDurable()
-                && !hasWorkingSequencer()
+                && (!hasWorkingSequencer() || suspectsSequencer())
                 && !awaitsCandidate();
     }
 
@@ -232,7 +261,7 @@ final class Election {
             role = Role.SEQUENCER;
             sequencerId = site.id;
             decidedView = vote.view();
-            electedNanos = site.getNowNanos();
+            majorityNanos = site.getNowNanos();
             failedCampaignCount = 0;
             return true;
         }
@@ -242,7 +271,11 @@ final class Election {
 
     /** Campaigns or resigns when it is time to. */
     void runTimers(boolean isEligible, long placementCostMillis) {
-        if (role == Role.SEQUENCER && !site.isRecent(electedNanos) && !hasDirectMajority()) {
+        if (role != Role.SEQUENCER
+                || log.isMajority(peers.selectWithSelf(
+                        peer -> peer.isConnected && peer.getStanding().isVoting()))) {
+            majorityNanos = site.getNowNanos();
+        } else if (site.getNanosSince(majorityNanos) >= RESIGNATION_TIMEOUTS * site.failureTimeoutNanos) {
             resign();
         }
         if (role == Role.CANDIDATE && reason != View.Reason.FORCED && !canStillWin()) {
@@ -270,6 +303,15 @@ final class Election {
         }
     }
 
+    /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */
+    private boolean isSuspected(Peer peer) {
+        return !peer.isResponsive() && log.isMajority(peers.selectWithSelf(Peer::isResponsive));
+    }
+
+    private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
+        return log.isMajority(SiteReport.getLinkedSites(roundTripMicros) | SiteSet.of(siteId));
+    }
+
     /** Returns whether a campaign is running that this site supports, or will support. */
     private boolean awaitsCandidate() {
         for (Peer peer : peers.getAll()) {
@@ -281,21 +323,29 @@ final class Election {
             boolean isCampaigning = standing.view() == vote.view()
                     ? standing.role() == Role.CANDIDATE
                     : vote.candidateSiteId() == peer.id && site.isRecent(grantedNanos);
-            if (peer.isConnected && isSupported && isCampaigning) {
+            if (isAvailable(peer) && isSupported && isCampaigning) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Returns whether a majority remains without the sites that are silent, have a later log, or campaign too. */
+    /** Returns whether a majority remains without the sites that are silent, have a later log, or support another. */
     private boolean canStillWin() {
         LogPosition lastPosition = log.getLastPosition();
         return log.isMajority(grantSet
-                | peers.selectWithSelf(peer -> peer.isAlive()
-                        && !peer.lastPosition.isAfter(lastPosition)
-                        && !(peer.getStanding().view() == vote.view()
-                                && peer.getStanding().role() == Role.CANDIDATE)));
+                | peers.selectWithSelf(
+                        peer -> peer.isAlive() && !peer.lastPosition.isAfter(lastPosition) && !hasDeclined(peer)));
+    }
+
+    /** A site that has heard of this campaign and may still vote for it does not seek a sequencer. */
+    private boolean hasDeclined(Peer peer) {
+        SiteReport.Standing standing = peer.getStanding();
+        return standing.view() == vote.view()
+                && (standing.role() == Role.CANDIDATE
+                        || (standing.seeksSequencer()
+                                && vote.view() == decidedView + 1
+                                && site.getNanosSince(viewEnteredNanos) > site.failureTimeoutNanos / 2));
     }
 
     private boolean hasPreVotes() {
@@ -315,22 +365,31 @@ final class Election {
             previousRank = rank;
             randomDelayNanos = site.random.nextLong(turnNanos);
         }
-        // After a failed election the sites may disagree on the ranks, so each turn gets a random part.
-        long delayNanos = vote.view() > decidedView
+        // After two failed elections the sites probably disagree on the ranks, so each turn gets a random part.
+        long delayNanos = vote.view() > decidedView + 1
                 ? 2L * rank * turnNanos + randomDelayNanos
                 : rank * turnNanos + (rank == MAX_RANK ? randomDelayNanos : 0);
+        // A suspected sequencer still extends the logs of the sites that have not pre-voted, which may change the
+        // ranks.
+        if (hasWorkingSequencer()
+                && peers.select(peer -> peer.canAck()
+                                && isAvailable(peer)
+                                && !peer.getStanding().seeksSequencer())
+                        != SiteSet.EMPTY) {
+            delayNanos += site.failureTimeoutNanos / 4;
+        }
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
             campaign(vote.view() + 1, reason);
         }
     }
 
-    private static boolean isBetterCandidate(Peer peer, Candidacy own) {
+    private boolean isBetterCandidate(Peer peer, Candidacy own) {
         SiteReport.Standing standing = peer.getStanding();
         // Until its pre-vote arrives, the peer's log may be longer than it last reported.
         boolean isPositionFinal = standing.seeksSequencer() || peer.lastPosition.isAfter(own.lastPosition());
         Candidacy candidacy = new Candidacy(
                 isPositionFinal ? peer.lastPosition : own.lastPosition(), peer.report.placementCostMillis(), peer.id);
-        return peer.isConnected
+        return isAvailable(peer)
                 && standing.isEligible()
                 && standing.role() == Role.FOLLOWER
                 && Candidacy.BEST_FIRST.compare(candidacy, own) < 0;

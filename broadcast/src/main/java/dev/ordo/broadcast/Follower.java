@@ -74,6 +74,9 @@ final class Follower {
     /** Appends the entries that are complete. Returns the nanoseconds until it should be called again. */
     long flush() {
         dropOrdersOfOldView();
+        if (orders.isEmpty() || election.suspectsSequencer()) {
+            return Long.MAX_VALUE;
+        }
         while (!orders.isEmpty() && log.hasBase() && disk.hasCapacity()) {
             Order order = orders.firstEntry().getValue().order();
             long seqno = log.getLastView() == bufferedView ? log.getLastSeqno() + 1 : order.firstSeqno();

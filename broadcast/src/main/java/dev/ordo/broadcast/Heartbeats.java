@@ -64,7 +64,7 @@ final class Heartbeats {
                 && !disk.isStalled()
                 && !delivery.awaitsState()
                 && LogPosition.getGeneration(log.getLastView()) == LogPosition.getGeneration(election.getView())
-                && election.hasDirectMajority();
+                && election.hasSufficientLinks();
     }
 
     Participation getParticipation() {
@@ -92,7 +92,7 @@ final class Heartbeats {
         return !report.standing().equals(previousStanding);
     }
 
-    void runTimers() {
+    void runTimers(boolean hasRouteChanged) {
         if (log.getStableSeqno() != stableSeqno || stableSeqno == log.getLastSeqno()) {
             stableSeqno = log.getStableSeqno();
             progressNanos = site.getNowNanos();
@@ -108,6 +108,7 @@ final class Heartbeats {
                 election.seeksSequencer(),
                 seesProgress());
         if (standing.equals(sentStanding)
+                && !hasRouteChanged
                 && site.getNanosSince(sentNanos) < site.settings.getHeartbeatIntervalNanos()) {
             return;
         }

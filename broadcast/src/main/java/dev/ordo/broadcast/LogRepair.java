@@ -77,7 +77,7 @@ final class LogRepair {
         }
         Peer currentSource = source;
         if (currentSource != null) {
-            if (currentSource.isConnected && site.getNanosSince(progressNanos) < 2 * site.failureTimeoutNanos) {
+            if (!hasFailed(currentSource)) {
                 repeatOvertakenRequests(currentSource);
                 return;
             }
@@ -175,8 +175,21 @@ final class LogRepair {
         }
     }
 
+    /** Returns whether the pending requests or their responses are probably lost. */
+    private boolean hasFailed(Peer currentSource) {
+        long idleNanos = site.getNanosSince(progressNanos);
+        if (!canServe(currentSource) || idleNanos >= 2 * site.failureTimeoutNanos) {
+            return true;
+        }
+        boolean isDoubtful = currentSource.routeChangedNanos > progressNanos || !currentSource.isPrompt();
+        return isDoubtful
+                && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos()
+                && peers.select(peer -> canServe(peer) && peer.isPrompt() && !target.isAfter(peer.lastPosition))
+                        != SiteSet.EMPTY;
+    }
+
     private boolean canServe(Peer peer) {
-        return peer.isConnected && peer.report.serves(site.id);
+        return election.isAvailable(peer) && peer.report.serves(site.id);
     }
 
     private LogPosition findBestPosition() {
@@ -226,13 +239,14 @@ final class LogRepair {
         }
     }
 
-    /** Prefers near peers, and spares the sequencer, peers that lag too, and those that failed a request lately. */
+    /** Prefers near peers, and spares the sequencer, peers that lag or answer late, and those that failed a request lately. */
     private long estimateCostNanos(Peer peer) {
         long costNanos = peer.estimateRoundTripNanos();
         costNanos += peer.id == election.getSequencerId() ? costNanos / 2 : 0;
         boolean isUnreliable = target.isAfter(peer.lastPosition)
                 || peer.getStanding().isDiskStalled()
                 || site.getNanosSince(peer.avoidRepairUntilNanos) < 5 * site.failureTimeoutNanos;
+        costNanos += peer.isPrompt() ? 0 : 2 * site.failureTimeoutNanos;
         return costNanos + (isUnreliable ? site.failureTimeoutNanos : 0);
     }
 

@@ -8,7 +8,7 @@ sealed interface Message {
      * The failure detector's message, which also repeats the state that other messages may have failed to convey.
      *
      * @param sentNanos the sender's elapsed time, which orders the heartbeats of one incarnation
-     * @param echo of the last heartbeat that came directly from the destination
+     * @param echo of the latest heartbeat that came from the destination, by any route
      * @param seenAck the highest ack that the sender has had from any incarnation of the destination
      * @param seenVoteView the highest view in which the sender has had a vote from it
      */

@@ -29,7 +29,10 @@ final class PayloadFetcher {
         Peer nearest = peers.get(holderId);
         for (Peer peer : site.settings.relayPayloads() ? List.<Peer>of() : peers.getAll()) {
             boolean hearsOrigins = (originSet & ~(peer.report.heardSites() | SiteSet.of(peer.id))) == SiteSet.EMPTY;
-            if (peer.canAck() && hearsOrigins && peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos()) {
+            if (peer.canAck()
+                    && hearsOrigins
+                    && peer.isPrompt()
+                    && (!nearest.isPrompt() || peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos())) {
                 nearest = peer;
             }
         }

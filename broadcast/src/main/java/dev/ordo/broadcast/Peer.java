@@ -40,6 +40,9 @@ final class Peer {
     /** Whether frames pass both ways, by any route. */
     boolean isConnected;
 
+    /** When {@link #relaySiteId} last changed, or it became connected. Frames that were sent before may be lost. */
+    long routeChangedNanos;
+
     boolean isLinkUp;
     long linkFailureNanos;
     /** Until when the direct link is avoided because it flaps. */
@@ -51,8 +54,10 @@ final class Peer {
     private long disconnectedNanos;
     private long incarnation;
     private long reportSentNanos;
-    private Echo lastEcho = new Echo(0, 0, 0);
     private long echoReceivedElapsedNanos;
+    /** When this site sent the latest heartbeat that the peer has echoed. */
+    private long echoedNanos;
+
     private long windowStartNanos;
     private long windowMinimumNanos = NO_SAMPLE;
     private long previousWindowMinimumNanos = NO_SAMPLE;
@@ -73,6 +78,23 @@ final class Peer {
     /** Returns whether the direct link has worked both ways within the failure timeout. */
     boolean isDirectlyConnected() {
         return site.isRecent(heardDirectlyNanos) && site.isRecent(confirmedNanos);
+    }
+
+    /** Returns whether its echoes are on time, give or take a heartbeat. Requests should go to such a peer. */
+    boolean isPrompt() {
+        return site.getNanosSince(echoedNanos)
+                < estimateRoundTripNanos() + 3 * site.settings.getHeartbeatIntervalNanos();
+    }
+
+    /**
+     * Returns whether its echoes are late by less than the failure timeout. A peer may be alive and not responsive: when it
+     * receives nothing, or when its links are congested.
+     */
+    boolean isResponsive() {
+        return site.getNanosSince(echoedNanos)
+                < Math.min(estimateRoundTripNanos(), site.failureTimeoutNanos / 2)
+                        + site.settings.getHeartbeatIntervalNanos()
+                        + site.failureTimeoutNanos;
     }
 
     /** Returns whether its acks can be expected. */
@@ -96,11 +118,19 @@ final class Peer {
 
     /** Records a heartbeat, and returns false if a later one has already arrived. */
     boolean recordHeartbeat(Heartbeat heartbeat, boolean isDirect) {
-        if (isDirect) {
-            measureRoundTrip(heartbeat);
+        Echo echo = heartbeat.echo();
+        if (echo.incarnation() == site.incarnation) {
+            long ageNanos = site.getElapsedNanos() - echo.sentNanos();
+            echoedNanos = Math.max(echoedNanos, site.getNowNanos() - ageNanos);
+            if (isDirect) {
+                recordRoundTrip(ageNanos - echo.heldNanos());
+            }
         }
         if (heartbeat.incarnation() == incarnation && heartbeat.sentNanos() < reportSentNanos) {
             return false;
+        }
+        if (heartbeat.incarnation() != incarnation || heartbeat.sentNanos() > reportSentNanos) {
+            echoReceivedElapsedNanos = site.getElapsedNanos();
         }
         incarnation = heartbeat.incarnation();
         reportSentNanos = heartbeat.sentNanos();
@@ -138,8 +168,7 @@ final class Peer {
     }
 
     Echo createEcho() {
-        return new Echo(
-                lastEcho.incarnation(), lastEcho.sentNanos(), site.getElapsedNanos() - echoReceivedElapsedNanos);
+        return new Echo(incarnation, reportSentNanos, site.getElapsedNanos() - echoReceivedElapsedNanos);
     }
 
     /** Returns the recent minimum round trip of the direct link, or 0 if there is none. */
@@ -154,19 +183,13 @@ final class Peer {
         return roundTripNanos == 0 ? site.failureTimeoutNanos : roundTripNanos;
     }
 
-    private void measureRoundTrip(Heartbeat heartbeat) {
-        lastEcho = new Echo(heartbeat.incarnation(), heartbeat.sentNanos(), 0);
-        echoReceivedElapsedNanos = site.getElapsedNanos();
-        Echo echo = heartbeat.echo();
-        if (echo.incarnation() != site.incarnation) {
-            return;
-        }
+    private void recordRoundTrip(long roundTripNanos) {
         if (site.getNanosSince(windowStartNanos) > ROUND_TRIP_WINDOW_TIMEOUTS * site.failureTimeoutNanos) {
             windowStartNanos = site.getNowNanos();
             previousWindowMinimumNanos = windowMinimumNanos;
             windowMinimumNanos = NO_SAMPLE;
         }
-        long sampleNanos = Math.max(1000, site.getElapsedNanos() - echo.sentNanos() - echo.heldNanos());
+        long sampleNanos = Math.max(1000, roundTripNanos);
         windowMinimumNanos = Math.min(windowMinimumNanos, sampleNanos);
     }
 }

@@ -67,7 +67,7 @@ final class Peers {
     long[] getRoundTripMicros() {
         long[] roundTripMicros = new long[peers.isEmpty() ? 0 : peers.getLast().id + 1];
         for (Peer peer : peers) {
-            roundTripMicros[peer.id] = peer.getRoundTripNanos() / 1000;
+            roundTripMicros[peer.id] = peer.isResponsive() ? peer.getRoundTripNanos() / 1000 : 0;
         }
         return roundTripMicros;
     }
@@ -82,9 +82,12 @@ final class Peers {
         network.updateConfiguration(configuration);
     }
 
-    void updateRoutes() {
+    /** Returns whether a route has changed. */
+    boolean updateRoutes() {
         for (Peer peer : peers) {
-            boolean isLinkUp = isDirectRouteConfirmed(peer);
+            // The first relayed reports after a failure may still confirm the link.
+            boolean isLinkUp =
+                    isDirectRouteConfirmed(peer) && site.getNanosSince(peer.linkFailureNanos) >= linkTimeoutNanos;
             if (peer.isLinkUp && !isLinkUp) {
                 long flappingNanos = FLAPPING_TIMEOUTS * site.failureTimeoutNanos;
                 if (site.getNanosSince(peer.linkFailureNanos) < flappingNanos) {
@@ -94,10 +97,18 @@ final class Peers {
             }
             peer.isLinkUp = isLinkUp;
         }
+        boolean hasChanged = false;
         for (Peer peer : peers) {
-            peer.relaySiteId = isLinkReliable(peer) ? 0 : findRelay(peer);
-            peer.isConnected = peer.isAlive() && (peer.report.hears(site.id) || peer.relaySiteId != 0);
+            int relaySiteId = isLinkReliable(peer) ? 0 : findRelay(peer);
+            boolean isConnected = peer.isAlive() && (peer.report.hears(site.id) || relaySiteId != 0);
+            if (relaySiteId != peer.relaySiteId || (isConnected && !peer.isConnected)) {
+                peer.routeChangedNanos = site.getNowNanos();
+                hasChanged = true;
+            }
+            peer.relaySiteId = relaySiteId;
+            peer.isConnected = isConnected;
         }
+        return hasChanged;
     }
 
     void send(Peer peer, Channel channel, Message message) {
@@ -184,12 +195,13 @@ final class Peers {
             if (neighbor.id == destination.id || !canRelay(neighbor) || !reachesDestination) {
                 continue;
             }
-            if (destination.isLinkUp && !isLinkReliable(neighbor)) {
+            if (destination.isLinkUp && !(isLinkReliable(neighbor) && neighbor.isPrompt())) {
                 continue;
             }
             long costNanos = neighbor.estimateRoundTripNanos()
                     + Placement.estimateRoundTripNanos(
                             neighbor.report.roundTripMicros(), destination.id, site.failureTimeoutNanos);
+            costNanos += neighbor.isPrompt() ? 0 : site.failureTimeoutNanos;
             // Changing the relay reorders frames, so the current one is kept unless another is clearly better.
             costNanos -= neighbor.id == destination.relaySiteId ? costNanos / 8 : 0;
             if (costNanos < bestCostNanos) {

@@ -28,6 +28,9 @@ final class Placement {
     /** When this site was last the best sequencer, or was not the sequencer. */
     private long wellPlacedNanos;
 
+    /** When no site last had clearly better links than this one, or this one was not the sequencer. */
+    private long wellConnectedNanos;
+
     private long handoverNanos;
 
     Placement(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, Sequencer sequencer) {
@@ -46,8 +49,10 @@ final class Placement {
                 : unknownNanos;
     }
 
+    /** Returns the cost by which candidates are ranked. A site whose disk may be about to stall ranks last. */
     long getAdvertisedCostMillis() {
-        return advertisedCostMillis;
+        boolean isDiskSlow = disk.getOldestWriteAgeNanos() > site.failureTimeoutNanos / 2;
+        return advertisedCostMillis + (isDiskSlow ? 2 * site.failureTimeoutNanos / NANOS_PER_MILLI : 0);
     }
 
     /** Returns whether the peer acks the current view, and lags by no more than about a failure timeout. */
@@ -60,6 +65,11 @@ final class Placement {
             handOver(View.Reason.SHUTDOWN);
         } else if (disk.isStalled()) {
             handOver(View.Reason.DISK_STALLED);
+        }
+        if (election.getRole() != Role.SEQUENCER || election.hasSufficientLinks() || !election.hasWellConnectedPeer()) {
+            wellConnectedNanos = site.getNowNanos();
+        } else if (!site.isRecent(wellConnectedNanos)) {
+            handOver(View.Reason.PLACEMENT);
         }
         if (election.getRole() != Role.SEQUENCER) {
             wellPlacedNanos = site.getNowNanos();

@@ -8,7 +8,7 @@ import dev.ordo.broadcast.BroadcastStatus.Participation;
  * @param heardSites the {@link SiteSet} that it hears on direct links
  * @param servedSites the {@link SiteSet} of its configuration, to which alone it sends entries
  * @param placementCostMillis the commit latency if it replaced a failed sequencer, which ranks candidates
- * @param roundTripMicros by site id; 0 where there is no direct link
+ * @param roundTripMicros by site id; 0 where there is no direct link, or the peer is not responsive
  */
 record SiteReport(
         Standing standing,
@@ -38,7 +38,7 @@ record SiteReport(
      *
      * @param isVoting whether it votes and acks
      * @param isEligible whether it could be the sequencer
-     * @param seeksSequencer its pre-vote: it knows no working sequencer, and waits for no candidate
+     * @param seeksSequencer its pre-vote: it knows no responsive sequencer, and waits for no candidate
      * @param seesProgress whether its sequencer has a majority that acks
      */
     record Standing(
@@ -53,6 +53,15 @@ record SiteReport(
 
     boolean serves(int siteId) {
         return SiteSet.contains(servedSites, siteId);
+    }
+
+    /** Returns the {@link SiteSet} that has a round trip in {@code roundTripMicros}. */
+    static long getLinkedSites(long[] roundTripMicros) {
+        long siteSet = SiteSet.EMPTY;
+        for (int siteId = 1; siteId < roundTripMicros.length; siteId++) {
+            siteSet |= roundTripMicros[siteId] != 0 ? SiteSet.of(siteId) : SiteSet.EMPTY;
+        }
+        return siteSet;
     }
 
     boolean hears(int siteId) {

@@ -9,6 +9,7 @@ final class Submissions {
     private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
     private final LocalSite site;
+    private final Peers peers;
     private final Outbox outbox;
     private final ReplicatedLog log;
     private final PayloadPool pool;
@@ -22,12 +23,15 @@ final class Submissions {
     /** The last view whose sequencer was sent the unordered payloads. */
     private long resubmittedView;
 
+    private long resubmittedRouteNanos;
+
     private long orderedCounter;
     /** When a payload was last ordered or resubmitted, or none was waiting. */
     private long progressNanos;
 
-    Submissions(LocalSite site, Outbox outbox, ReplicatedLog log, PayloadPool pool, Election election) {
+    Submissions(LocalSite site, Peers peers, Outbox outbox, ReplicatedLog log, PayloadPool pool, Election election) {
         this.site = site;
+        this.peers = peers;
         this.outbox = outbox;
         this.log = log;
         this.pool = pool;
@@ -84,12 +88,15 @@ final class Submissions {
         }
     }
 
-    /** Resubmits the unordered payloads to a new sequencer, and to one that has ordered none of them for a while. */
+    /** Resubmits the unordered payloads to a new sequencer, on a new route, and to a sequencer that has ordered none of them for a while. */
     void runTimers() {
         if (!election.hasWorkingSequencer() || log.getLastView() != election.getView()) {
             return;
         }
-        boolean isNewView = resubmittedView != election.getView();
+        long routeChangedNanos =
+                election.getRole() == Role.SEQUENCER ? 0 : peers.get(election.getSequencerId()).routeChangedNanos;
+        boolean isNewRoute = resubmittedView != election.getView() || resubmittedRouteNanos != routeChangedNanos;
+        resubmittedRouteNanos = routeChangedNanos;
         resubmittedView = election.getView();
         long previousCounter = orderedCounter;
         orderedCounter = log.getLastState().getCounter(site.id);
@@ -99,13 +106,13 @@ final class Submissions {
                 || orderedCounter != previousCounter) {
             progressNanos = site.getNowNanos();
         }
-        if (!isNewView && site.isRecent(progressNanos)) {
+        if (!isNewRoute && site.isRecent(progressNanos)) {
             return;
         }
         List<Payload> unorderedPayloads = sentPayloads.stream()
                 .filter(payload -> payload.counter() > orderedCounter)
                 .toList();
-        if (isNewView
+        if (isNewRoute
                 || site.getNanosSince(progressNanos)
                         >= site.failureTimeoutNanos
                                 + unorderedPayloads.getFirst().data().length * TRANSFER_NANOS_PER_BYTE) {

@@ -120,6 +120,17 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         assertThat(uniformSeqno).isEqualTo(2);
     }
 
+    @Test
+    void sendsPayloadsOnlyOnBehalfOfMembers() {
+        Payload payload = new Payload(3, 1, 1, true, new byte[1]);
+        List<Message.MissingPayload> missing = List.of(new Message.MissingPayload(2, Message.PayloadId.of(payload)));
+        receive(3, new Message.Submission(payload));
+        receive(6, new Message.PayloadRequest(2, missing));
+        assertThat(takeMessages(Message.Submission.class)).isEmpty();
+        receive(2, new Message.PayloadRequest(2, missing));
+        assertThat(takeMessages(Message.Submission.class)).hasSize(1);
+    }
+
     private static View createView(long previousView, int sequencerId) {
         return new View(previousView, sequencerId, List.of(), View.Reason.STARTUP);
     }

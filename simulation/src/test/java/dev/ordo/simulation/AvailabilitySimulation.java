@@ -26,6 +26,8 @@ final class AvailabilitySimulation {
         DISK_LOSS,
         PAUSE,
         DISK_STALL,
+        /** More delay and less bandwidth on all links of a site. */
+        SLOW_LINKS,
         PARTITION,
         BLOCK_INCOMING,
         BLOCK_OUTGOING,
@@ -103,7 +105,7 @@ final class AvailabilitySimulation {
         long durationNanos = loop.drawDuration(300 * MILLISECOND, MAX_FAULT_NANOS);
         int sequencerId = cluster.findSequencerId();
         List<Integer> siteIds = switch (fault) {
-            case BRIDGE, STAR -> drawSiteIds().subList(0, 1);
+            case BRIDGE, STAR -> List.of(drawHubId());
             case ONE_LINK -> List.of(findLeadingSiteId());
             default -> drawTargetIds();
         };
@@ -119,6 +121,12 @@ final class AvailabilitySimulation {
         switch (fault) {
             case KILL, POWER_LOSS, DISK_LOSS, PAUSE, DISK_STALL ->
                 siteIds.forEach(siteId -> failSite(fault, cluster.getSite(siteId), durationNanos));
+            case SLOW_LINKS ->
+                siteIds.forEach(siteId -> cluster.network.impair(
+                        siteId,
+                        loop.random.nextLong(300 * MILLISECOND),
+                        1000L << loop.random.nextInt(7),
+                        durationNanos));
             case PARTITION ->
                 cutLinks((source, target) -> siteIds.contains(source) != siteIds.contains(target), durationNanos);
             case BLOCK_INCOMING ->
@@ -172,6 +180,16 @@ final class AvailabilitySimulation {
                 .max(Comparator.comparingLong(process -> process.getStatus().view()))
                 .map(process -> process.site.id)
                 .orElse(1);
+    }
+
+    /** Half of the time, prefers a site that is recovering from an earlier fault. */
+    private int drawHubId() {
+        List<Integer> siteIds = drawSiteIds();
+        Set<Integer> excludedIds = loop.drawChance(0.5) ? oracle.getConnectedSiteIds() : Set.of();
+        return siteIds.stream()
+                .filter(siteId -> cluster.getSite(siteId).isRunning() && !excludedIds.contains(siteId))
+                .findFirst()
+                .orElse(siteIds.getFirst());
     }
 
     private List<Integer> drawSiteIds() {

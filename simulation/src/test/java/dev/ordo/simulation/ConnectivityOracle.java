@@ -2,6 +2,7 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,8 @@ import java.util.stream.Collectors;
  * Decides from the injected faults, and not from the sites' status, when a site counts as connected.
  *
  * <p>A site is connected if it works, and some running site has links to it and to a majority of connected sites. After
- * an outage it counts again from its first commit.
+ * an outage it counts again from its first commit. Frames pass at most one relay, so a site must also share a neighbor
+ * with each site that has links to a majority, since any of them may be the sequencer.
  */
 final class ConnectivityOracle {
     private static final long SAMPLE_INTERVAL_NANOS = 5 * MILLISECOND;
@@ -85,15 +87,28 @@ final class ConnectivityOracle {
     /** Returns those of the sites that share a running neighbor with a majority of them. */
     private Set<Integer> findMajorityMembers(Set<Integer> siteIds) {
         Set<Integer> memberIds = new TreeSet<>();
+        List<Integer> hubIds = new ArrayList<>();
         for (SimulatedSite hub : cluster.getSites()) {
-            List<Integer> neighborIds = siteIds.stream()
-                    .filter(siteId -> siteId == hub.id || cluster.network.isConnected(hub.id, siteId))
-                    .toList();
+            List<Integer> neighborIds =
+                    siteIds.stream().filter(siteId -> isLinked(hub.id, siteId)).toList();
             if (isRelaying(hub) && 2 * neighborIds.size() > cluster.options.siteCount()) {
                 memberIds.addAll(neighborIds);
+                hubIds.add(hub.id);
             }
         }
+        memberIds.removeIf(siteId -> !hubIds.stream().allMatch(hubId -> isWithinOneRelay(siteId, hubId)));
         return memberIds;
+    }
+
+    private boolean isWithinOneRelay(int firstId, int secondId) {
+        return isLinked(firstId, secondId)
+                || cluster.getSites().stream()
+                        .anyMatch(relay ->
+                                isRelaying(relay) && isLinked(firstId, relay.id) && isLinked(relay.id, secondId));
+    }
+
+    private boolean isLinked(int firstId, int secondId) {
+        return firstId == secondId || cluster.network.isHealthy(firstId, secondId);
     }
 
     private boolean isRelaying(SimulatedSite site) {

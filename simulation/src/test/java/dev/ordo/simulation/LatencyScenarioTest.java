@@ -140,6 +140,18 @@ class LatencyScenarioTest {
     }
 
     @Test
+    void keepsViewWhenMostFollowersPauseTogether() {
+        Scenario scenario = Scenario.start(9);
+        for (long pauseMillis = 300; pauseMillis <= 1300; pauseMillis += 100) {
+            long endNanos = scenario.loop.getNowNanos() + pauseMillis * MILLISECOND;
+            Runnable pause = () -> IntStream.rangeClosed(4, 9)
+                    .forEach(siteId -> scenario.cluster.getSite(siteId).pausedUntilNanos = endNanos);
+            scenario.measureWorstLatencyMillis(pause, 3 * SECOND, scenario.getRunningSiteIds());
+        }
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
     void fetchesMissingPayloadsFromNearPeer() {
         Scenario scenario = Scenario.start(9);
         // Site 8 is 20 ms from site 9, and 48 ms from the sequencer.

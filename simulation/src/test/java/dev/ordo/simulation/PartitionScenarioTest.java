@@ -8,6 +8,8 @@ import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.View.Reason;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Full, partial, one-way and flapping partitions. Site 1 starts as the sequencer. */
 class PartitionScenarioTest {
@@ -117,6 +119,54 @@ class PartitionScenarioTest {
         assertThat(scenario.measureWorstLatencyMillis(flap, 0, 3)).isLessThan(1000);
         assertThat(scenario.measureWorstLatencyMillis(flap, 0, 3)).isLessThan(200);
         assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"250, 1000000", "0, 1000", "250, 4000"})
+    void replacesSequencerWhoseLinksAreSlow(long extraDelayMillis, long bytesPerSecond) {
+        Scenario scenario = Scenario.start(9);
+        Runnable fault = () -> scenario.network.impair(1, extraDelayMillis * MILLISECOND, bytesPerSecond, 60 * SECOND);
+        assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, scenario.getSiteIdsExcept(1)))
+                .isLessThan(1000);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP, Reason.SEQUENCER_TIMEOUT);
+    }
+
+    @Test
+    void keepsSequencerWhenAllLinksSlowDown() {
+        Scenario scenario = Scenario.start(5);
+        Runnable fault = () -> IntStream.rangeClosed(1, 5)
+                .forEach(siteId -> scenario.network.impair(siteId, 250 * MILLISECOND, 1_000_000, 5 * SECOND));
+        scenario.measureWorstLatencyMillis(fault, 7 * SECOND, 1, 2, 3, 4, 5);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
+    void commitsAcrossBridgeThatCannotVoteYet() {
+        Scenario scenario = Scenario.start(9);
+        scenario.cluster.crash(5, 0);
+        scenario.cluster.getSite(5).disk = new SimulatedDisk();
+        scenario.loop.runFor(SECOND);
+        Runnable fault = () -> {
+            scenario.cluster.start(5);
+            IntStream.rangeClosed(1, 4)
+                    .forEach(firstId ->
+                            IntStream.rangeClosed(6, 9).forEach(secondId -> scenario.network.cut(firstId, secondId)));
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, scenario.getSiteIdsExcept(5)))
+                .isLessThan(1000);
+    }
+
+    @Test
+    void electsThroughHubWhoseDiskIsStalled() {
+        Scenario scenario = Scenario.start(5);
+        scenario.cluster.getSite(5).diskStalledUntilNanos = scenario.loop.getNowNanos() + 60 * SECOND;
+        scenario.loop.runFor(2 * SECOND);
+        Runnable fault = () -> {
+            connectOnlyThrough(scenario, 5);
+            scenario.cluster.crash(1, 0);
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, 2, 3, 4))
+                .isLessThan(P4_BOUND_MILLIS);
     }
 
     private static void connectOnlyThrough(Scenario scenario, int hubId) {

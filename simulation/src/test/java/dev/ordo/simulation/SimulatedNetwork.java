@@ -8,6 +8,11 @@ import java.util.Arrays;
 final class SimulatedNetwork {
     static final int MAX_SITE_COUNT = 16;
 
+    /** An impaired link drops the frames that would wait longer than this. */
+    private static final long MAX_QUEUE_NANOS = EventLoop.SECOND;
+
+    private record Impairment(long extraDelayNanos, long bytesPerSecond, long endNanos) {}
+
     /** The chance that a frame is lost. */
     double lossProbability;
 
@@ -27,6 +32,11 @@ final class SimulatedNetwork {
 
     private final long[][] lastTransmissionNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
     private final long[][] transmissionCounts = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
+
+    /** By site id, or null. */
+    private final Impairment[] impairments = new Impairment[MAX_SITE_COUNT + 1];
+
+    private final long[][] queueEndNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
 
     SimulatedNetwork(EventLoop loop) {
         this.loop = loop;
@@ -59,6 +69,11 @@ final class SimulatedNetwork {
         restoreOneWay(secondId, firstId);
     }
 
+    /** Slows each link of the site in both directions. All channels of a link share its bandwidth. */
+    void impair(int siteId, long extraDelayNanos, long bytesPerSecond, long durationNanos) {
+        impairments[siteId] = new Impairment(extraDelayNanos, bytesPerSecond, loop.getNowNanos() + durationNanos);
+    }
+
     void isolate(int siteId) {
         for (int otherId = 1; otherId <= MAX_SITE_COUNT; otherId++) {
             cut(siteId, otherId);
@@ -83,6 +98,13 @@ final class SimulatedNetwork {
         return transmissionCounts[sourceId][destinationId];
     }
 
+    /** Returns whether the link works at its full speed in both directions. */
+    boolean isHealthy(int firstId, int secondId) {
+        return isConnected(firstId, secondId)
+                && findImpairment(firstId, secondId) == null
+                && Math.max(queueEndNanos[firstId][secondId], queueEndNanos[secondId][firstId]) <= loop.getNowNanos();
+    }
+
     /** Runs {@code arrival} once for each copy of the frame that arrives. */
     void transmit(int sourceId, int destinationId, Channel channel, byte[] frame, Runnable arrival) {
         loop.addToDigest(Arrays.hashCode(frame));
@@ -94,6 +116,16 @@ final class SimulatedNetwork {
             return;
         }
         long baseNanos = delayNanos[sourceId][destinationId];
+        Impairment impairment = findImpairment(sourceId, destinationId);
+        if (impairment != null) {
+            long queueNanos = Math.max(0, queueEndNanos[sourceId][destinationId] - loop.getNowNanos())
+                    + frame.length * EventLoop.SECOND / impairment.bytesPerSecond();
+            if (queueNanos > MAX_QUEUE_NANOS) {
+                return;
+            }
+            queueEndNanos[sourceId][destinationId] = loop.getNowNanos() + queueNanos;
+            baseNanos += queueNanos + impairment.extraDelayNanos();
+        }
         if (loop.drawChance(duplicationProbability)) {
             loop.schedule(baseNanos + drawHoldBackNanos(), arrival);
         }
@@ -108,6 +140,16 @@ final class SimulatedNetwork {
         long[] arrivals = lastArrivalNanos[sourceId][destinationId];
         arrivals[channel.ordinal()] = Math.max(arrivals[channel.ordinal()], loop.getNowNanos() + transitNanos);
         loop.schedule(arrivals[channel.ordinal()] - loop.getNowNanos(), arrival);
+    }
+
+    private Impairment findImpairment(int firstId, int secondId) {
+        Impairment impairment = findImpairment(firstId);
+        return impairment != null ? impairment : findImpairment(secondId);
+    }
+
+    private Impairment findImpairment(int siteId) {
+        Impairment impairment = impairments[siteId];
+        return impairment != null && loop.getNowNanos() < impairment.endNanos() ? impairment : null;
     }
 
     private long drawHoldBackNanos() {
