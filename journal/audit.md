@@ -98,8 +98,8 @@ and plans are cached by version. `ReplayVersionTest` runs the same statements un
 ## Left as it is
 
 - Keys that collide in a hash table of arrays or records cost quadratic time, within replay's 1 MiB of memory.
-- A parameter is decoded outside the site's memory budget. It is limited to 256 MiB by estimate, and large messages
-  together to a 32nd of the heap.
+- A parameter is decoded outside the site's memory budget. Its size is in proportion to its message, because an exponent
+  may add only 400 digits there, and large messages together are limited to a 32nd of the heap.
 - In the transaction that creates or restarts a sequence, a rollback to a savepoint takes values back, unlike in PostgreSQL.
 - `Execution` and `SessionValueContext` share two delegating getters, and `ImportContext` and `TestDatabase` three that
   return constants. They are an interface's methods, with no logic to share.

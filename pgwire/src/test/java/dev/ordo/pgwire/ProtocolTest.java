@@ -127,4 +127,12 @@ class ProtocolTest extends ServerFixture {
         }
         assertThat(client.readUntilReady()).containsExactly("1", "2", "D:42", "C:SELECT 1", "Z:I");
     }
+
+    @Test
+    void refusesParameterThatIsFarLargerThanItsText() throws IOException {
+        assertThat(client.pipeline("SELECT $1::numeric > 0", "1e308").sync()).contains("D:t");
+        assertThat(client.pipeline("SELECT $1::numeric", "1e131071").sync()).contains("E:54000");
+        assertThat(client.pipeline("SELECT $1::numeric[]", "{1e131071}").sync()).contains("E:54000");
+        assertThat(client.pipeline("SELECT $1::jsonb", "[1e131071]").sync()).contains("E:54000");
+    }
 }

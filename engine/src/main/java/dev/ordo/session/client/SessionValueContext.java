@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The context in which a session decodes parameters and encodes results. */
 final class SessionValueContext implements ValueContext {
+    /** Parameters and COPY fields are outside the memory budget, so their size must be in proportion to the message. */
+    private static final int MAX_IMPLIED_DIGITS = 400;
+
     private final SessionContext context;
     private final Supplier<@Nullable Transaction> writingTransaction;
 
@@ -34,6 +37,11 @@ final class SessionValueContext implements ValueContext {
     @Override
     public SqlTimeZone getTimeZone() {
         return context.getTimeZone();
+    }
+
+    @Override
+    public int getMaxImpliedDigits() {
+        return MAX_IMPLIED_DIGITS;
     }
 
     @Override

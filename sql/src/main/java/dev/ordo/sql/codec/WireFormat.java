@@ -104,7 +104,10 @@ public final class WireFormat {
                 type.length() == 4
                         ? (double) Float.intBitsToFloat(in.readInt())
                         : Double.longBitsToDouble(in.readLong());
-            case NUMERIC -> decodeNumeric(in);
+            case NUMERIC -> {
+                int inputLength = in.remaining();
+                yield Numerics.checkExpansion(decodeNumeric(in), 2 * inputLength, context);
+            }
             case BYTEA -> in.readBytes(in.remaining());
             case DATE -> {
                 int date = in.readInt();

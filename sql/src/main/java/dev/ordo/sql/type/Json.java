@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Parsing, output and ordering of the trees that {@link Jsonb} describes. */
@@ -39,17 +39,22 @@ public final class Json {
 
     /** Parses a stored document or a scalar, whose size is known to be moderate. */
     public static Jsonb parse(String text) {
-        return parse(text, _ -> {});
+        return parse(text, (_, _) -> {});
     }
 
     /** Parses a JSON document, or raises 22P02. */
     public static Jsonb parse(String text, ValueContext context) {
         long[] byteCount = {0};
-        return parse(text, node -> context.reserveResult(byteCount[0] += Values.estimateSize(node)));
+        return parse(text, (node, inputLength) -> {
+            if (node instanceof BigDecimal number) {
+                Numerics.checkExpansion(number, inputLength, context);
+            }
+            context.reserveResult(byteCount[0] += Values.estimateSize(node));
+        });
     }
 
-    /** @param sizeListener receives each key, each scalar, and each container while it is empty */
-    private static Jsonb parse(String text, Consumer<Object> sizeListener) {
+    /** @param sizeListener receives each key, each scalar, and each container while it is empty, with the length of its token */
+    private static Jsonb parse(String text, ObjIntConsumer<Object> sizeListener) {
         try (JsonParser parser = FACTORY.createParser(text)) {
             Object root = readNode(parser, parser.nextToken(), sizeListener);
             if (parser.nextToken() != null) {
@@ -198,7 +203,7 @@ public final class Json {
         };
     }
 
-    private static Object readNode(JsonParser parser, @Nullable JsonToken token, Consumer<Object> sizeListener)
+    private static Object readNode(JsonParser parser, @Nullable JsonToken token, ObjIntConsumer<Object> sizeListener)
             throws IOException {
         if (token == null) {
             throw createSyntaxError(null);
@@ -211,10 +216,10 @@ public final class Json {
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             default -> Jsonb.Null.INSTANCE;
         };
-        sizeListener.accept(node);
+        sizeListener.accept(node, parser.getTextLength());
         while (token == JsonToken.START_OBJECT && parser.nextToken() != JsonToken.END_OBJECT) {
             String key = checkString(parser.currentName());
-            sizeListener.accept(key);
+            sizeListener.accept(key, key.length());
             asObject(node).put(key, readNode(parser, parser.nextToken(), sizeListener));
         }
         while (token == JsonToken.START_ARRAY && parser.nextToken() != JsonToken.END_ARRAY) {

@@ -70,6 +70,17 @@ public final class Numerics {
         }
     }
 
+    /** Returns value, or raises 54000 if it is far larger than the inputLength bytes that it was decoded from. */
+    public static BigDecimal checkExpansion(BigDecimal value, int inputLength, ValueContext context) {
+        if (value.precision() - inputLength > context.getMaxImpliedDigits()) {
+            throw new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the exponent of a numeric input exceeds maxImpliedDigits=" + context.getMaxImpliedDigits())
+                    .withHint("Write out its digits, in text format.");
+        }
+        return value;
+    }
+
     /** Returns {@code result}, or raises 22003 if it is infinite or zero where the operands do not allow that. */
     public static double checkFloat(double result, boolean mayBeInfinite, boolean mayBeZero) {
         if ((Double.isInfinite(result) && !mayBeInfinite) || (result == 0 && !mayBeZero)) {

@@ -38,4 +38,9 @@ public interface ValueContext {
     default int getSemanticsVersion() {
         return SemanticsVersion.LATEST;
     }
+
+    /** Returns how many more digits a numeric may have than its input has bytes, through its exponent. */
+    default int getMaxImpliedDigits() {
+        return Integer.MAX_VALUE;
+    }
 }
