@@ -34,6 +34,8 @@ public final class ServerCommand implements Callable<Integer> {
             return 0;
         }
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+        HeapPrefaulter.startThreads(
+                configuration.getPrefaultedHeapBytes(), Math.ceilDiv(configuration.getCpuCount(), 2));
         SiteServer server = SiteServer.start(configuration);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> server.handleFailure(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(server, configuration), "ordo-shutdown"));

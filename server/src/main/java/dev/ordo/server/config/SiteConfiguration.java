@@ -29,6 +29,7 @@ public final class SiteConfiguration {
     private static final String SITE_ID_KEY = "site.id";
     private static final long MAX_AUTOMATIC_HEAP_BYTES = 16L << 30;
     private static final long WORKING_HEAP_MEBIBYTES = 4096;
+    private static final long INITIAL_HEAP_MEBIBYTES = 128;
 
     private final Path file;
     private final Map<String, String> values;
@@ -245,6 +246,12 @@ public final class SiteConfiguration {
                 .orElseGet(() -> Math.min(MAX_AUTOMATIC_HEAP_BYTES, getMemoryBudgetBytes() * 2 / 5));
     }
 
+    /** Returns how much heap to allocate in advance: the working heap of a large site, and none of a small one. */
+    public long getPrefaultedHeapBytes() {
+        long workingHeapBytes = WORKING_HEAP_MEBIBYTES << 20;
+        return getHeapBytes() >= workingHeapBytes ? workingHeapBytes : 0;
+    }
+
     public long getBlockCacheBytes() {
         return get(Setting.MEMORY_BLOCK_CACHE).orElseGet(() -> getMemoryBudgetBytes() / 5);
     }
@@ -256,16 +263,15 @@ public final class SiteConfiguration {
     /** Returns the options of the JVM that runs this site, without the class path. */
     public List<String> getJvmOptions() {
         long heapMebibytes = getHeapBytes() >> 20;
-        // Page faults while the heap grows stall every thread, so a large site touches its working heap at the start.
-        // The collector aims to stay within that, and uses the rest only for large transactions.
-        boolean isLarge = heapMebibytes >= WORKING_HEAP_MEBIBYTES;
+        // The collector aims to stay within the working heap, and uses the rest only for large transactions.
         return List.of(
                 "-XX:+UseZGC",
                 "-XX:+UseCompactObjectHeaders",
                 "-Xmx%dm".formatted(heapMebibytes),
-                "-Xms%dm".formatted(isLarge ? WORKING_HEAP_MEBIBYTES : heapMebibytes / 4),
+                "-Xms%dm".formatted(Math.min(INITIAL_HEAP_MEBIBYTES, heapMebibytes / 4)),
                 "-XX:SoftMaxHeapSize=%dm".formatted(Math.min(WORKING_HEAP_MEBIBYTES, heapMebibytes)),
-                isLarge ? "-XX:+AlwaysPreTouch" : "-XX:-AlwaysPreTouch",
+                // Otherwise the working heap has a part for each NUMA node, and only the first is allocated in advance.
+                "-XX:-UseNUMA",
                 "-XX:-ZUncommit",
                 "-XX:ActiveProcessorCount=" + getCpuCount(),
                 "-XX:+ExitOnOutOfMemoryError",
