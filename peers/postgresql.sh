@@ -29,6 +29,7 @@ hot_standby_feedback = on
 synchronous_standby_names = 'ANY $((${#hosts[@]} / 2)) (*)'
 EOF
 else
-  "$bin/pg_basebackup" --host "${hosts[0]}" --username bench --pgdata "$data_directory" --write-recovery-conf --checkpoint fast
+  "$bin/pg_basebackup" --host "${hosts[0]}" --username bench --pgdata "$data_directory" --write-recovery-conf --checkpoint fast \
+    --compress server-lz4
 fi
 "$bin/pg_ctl" --pgdata "$data_directory" --log "$data_directory/server.log" --wait start

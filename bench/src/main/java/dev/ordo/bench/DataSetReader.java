@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 /** Reads the size of the data from the first site that answers. */
 final class DataSetReader {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    /** The SQLSTATE classes of a rollback, insufficient resources, and a site that cannot serve now. */
+    private static final String TRANSIENT_STATES = "(40|53|57)...";
 
     private final RunSettings settings;
     private final CompletableFuture<DataSet> result = new CompletableFuture<>();
@@ -15,7 +17,7 @@ final class DataSetReader {
         this.settings = settings;
     }
 
-    /** With a start time, it retries while all sites are unavailable, until the returned future is cancelled. */
+    /** Retries until the returned future is cancelled. Without a start time, it fails if no site is reachable. */
     static CompletableFuture<DataSet> startReading(RunSettings settings) {
         var reader = new DataSetReader(settings);
         Thread.ofPlatform().daemon().start(reader::readWithRetry);
@@ -29,7 +31,9 @@ final class DataSetReader {
                 try {
                     result.complete(read(settings.endpoints().get((attempt - 1) % endpointCount)));
                 } catch (SQLException exception) {
-                    if (!isUnavailable(exception) || (attempt == endpointCount && settings.startEpochMillis() == 0)) {
+                    String sqlState = String.valueOf(exception.getSQLState());
+                    boolean retriesConnecting = attempt < endpointCount || settings.startEpochMillis() != 0;
+                    if (sqlState.startsWith("08") ? !retriesConnecting : !sqlState.matches(TRANSIENT_STATES)) {
                         throw exception;
                     }
                     Thread.sleep(RETRY_INTERVAL);
@@ -50,10 +54,5 @@ final class DataSetReader {
             }
             return dataSet;
         }
-    }
-
-    /** The SQLSTATE classes of a lost connection, a rollback, insufficient resources and an operator's intervention. */
-    private static boolean isUnavailable(SQLException exception) {
-        return String.valueOf(exception.getSQLState()).matches("(08|40|53|57)...");
     }
 }

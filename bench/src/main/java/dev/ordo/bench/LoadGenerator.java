@@ -20,9 +20,10 @@ public final class LoadGenerator {
     /** A smaller pool would queue arrivals while the pools of other loops have idle connections. */
     private static final int MIN_POOL_SIZE = 16;
 
+    /** With one seat a sale. Half of the updates sell seats, so each further seat adds one. */
     private static final double ROUND_TRIPS_PER_UPDATE = 2.4;
-    /** Keeps an event loop about half busy. */
-    private static final double ROUND_TRIP_RATE_PER_LOOP = 20_000;
+    /** Keeps an event loop about half busy on a slow virtual machine. */
+    private static final double ROUND_TRIP_RATE_PER_LOOP = 15_000;
     /** Without a start time, the run starts after this long even if connections are still being opened. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
 
@@ -90,9 +91,10 @@ public final class LoadGenerator {
 
     private void startEventLoops() throws IOException {
         double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
-        double roundTripRate = (updateRate * ROUND_TRIPS_PER_UPDATE + settings.readRate())
-                * settings.endpoints().size()
-                / settings.siteCount();
+        double roundTripRate =
+                (updateRate * (ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1) + settings.readRate())
+                        * settings.endpoints().size()
+                        / settings.siteCount();
         int loopCount = Math.clamp(
                 (long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP),
                 1,
@@ -124,7 +126,7 @@ public final class LoadGenerator {
         for (int poolIndex = 0; poolIndex < poolCount; poolIndex++) {
             EventLoop loop = loops.get(loopByPool.size() % loops.size());
             var schedule = new ArrivalSchedule(stream.rate() / poolCount, stream.burst(), settings);
-            var pool = new WorkerPool(run, client, connector, schedule, stream.mix());
+            var pool = new WorkerPool(run, client, connector, schedule, stream);
             loopByPool.put(pool, loop);
             for (int index = poolIndex; index < stream.connectionCount(); index += poolCount) {
                 run.connectingWorkerCount.incrementAndGet();

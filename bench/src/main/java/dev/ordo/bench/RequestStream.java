@@ -5,8 +5,15 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** The requests of one site that share connections. {@code rate} is in requests a second, and may be 0. */
-record RequestStream(double rate, Burst burst, int connectionCount, Function<RandomGenerator, RequestType> mix) {
+/**
+ * The requests of one site that share connections.
+ *
+ * @param rate in requests a second; may be 0
+ * @param isLifo whether an arrival takes the most recently used connection, which is in the CPU's cache. Updates rotate
+ *     instead, because they learn of a broken connection at the cost of an unknown outcome, and should not learn it late
+ */
+record RequestStream(
+        double rate, Burst burst, int connectionCount, boolean isLifo, Function<RandomGenerator, RequestType> mix) {
     /** The first-free workload adds one sale from the train for each 20 other updates. */
     private static final double FIRST_FREE_SHARE = 0.05;
     /** By default a stream has the connections that its rate occupies at this mean latency, plus a few. */
@@ -18,7 +25,7 @@ record RequestStream(double rate, Burst burst, int connectionCount, Function<Ran
     static RequestStream describeReads(RunSettings settings) {
         double rate = settings.readRate() / settings.siteCount();
         int connectionCount = countConnections(settings.variation().readConnectionCount(), rate, READ_LATENCY_SECONDS);
-        return new RequestStream(rate, Burst.NONE, connectionCount, Workload::drawReadType);
+        return new RequestStream(rate, Burst.NONE, connectionCount, true, Workload::drawReadType);
     }
 
     static List<RequestStream> listUpdateStreams(RunSettings settings) {
@@ -37,16 +44,19 @@ record RequestStream(double rate, Burst burst, int connectionCount, Function<Ran
                         rate - saleRate,
                         burst,
                         connectionCount,
+                        false,
                         random -> workload.drawUpdateType(random, separatesSales)),
                 new RequestStream(
                         saleRate,
                         burst,
                         saleConnectionCount > 0 ? saleConnectionCount : connectionCount,
+                        false,
                         _ -> RequestType.SELL_INVENTORY),
                 new RequestStream(
                         firstFreeRate,
                         Burst.NONE,
                         countConnections(0, firstFreeRate, 2 * UPDATE_LATENCY_SECONDS),
+                        false,
                         _ -> RequestType.SELL_FIRST_FREE));
     }
 

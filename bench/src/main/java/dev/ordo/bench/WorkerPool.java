@@ -1,11 +1,10 @@
 package dev.ordo.bench;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
-import java.util.random.RandomGenerator;
 
 /** Hands the arrivals of one schedule to the workers of one event loop, in FIFO order. Only that loop may use it. */
 final class WorkerPool implements EventLoop.Timer {
@@ -25,22 +24,17 @@ final class WorkerPool implements EventLoop.Timer {
     final Connector connector;
     private final Run run;
     private final ArrivalSchedule schedule;
-    private final Function<RandomGenerator, RequestType> mix;
-    private final Queue<IdleWorker> idleWorkers = new ArrayDeque<>();
+    private final RequestStream stream;
+    private final Deque<IdleWorker> idleWorkers = new ArrayDeque<>();
     private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
     private long nextArrivalNanos;
 
-    WorkerPool(
-            Run run,
-            SiteClient client,
-            Connector connector,
-            ArrivalSchedule schedule,
-            Function<RandomGenerator, RequestType> mix) {
+    WorkerPool(Run run, SiteClient client, Connector connector, ArrivalSchedule schedule, RequestStream stream) {
         this.run = run;
         this.client = client;
         this.connector = connector;
         this.schedule = schedule;
-        this.mix = mix;
+        this.stream = stream;
         this.nextArrivalNanos = schedule.takeNextArrival();
     }
 
@@ -80,7 +74,7 @@ final class WorkerPool implements EventLoop.Timer {
     }
 
     RequestType drawType() {
-        return mix.apply(ThreadLocalRandom.current());
+        return stream.mix().apply(ThreadLocalRandom.current());
     }
 
     boolean isFinished() {
@@ -99,7 +93,7 @@ final class WorkerPool implements EventLoop.Timer {
         if (isMeasured) {
             run.lateness.recordLatency(nowNanos - arrivalNanos);
         }
-        IdleWorker worker = idleWorkers.poll();
+        IdleWorker worker = stream.isLifo() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
         if (worker != null) {
             worker.resume(arrivalNanos);
             return;
