@@ -1,6 +1,5 @@
 package dev.ordo.storage;
 
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +120,7 @@ final class BaseCursor implements AutoCloseable {
         if (key != null && reverse) {
             to = key;
         } else if (key != null) {
-            from = Arrays.copyOf(key, key.length + 1);
+            from = Keys.getSuccessor(key);
         }
         isExhausted = !Keys.isBelow(from, to);
     }

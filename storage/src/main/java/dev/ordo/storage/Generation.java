@@ -3,7 +3,6 @@ package dev.ordo.storage;
 import java.lang.invoke.ConstantBootstraps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class Generation {
     private static final int NODE_OVERHEAD_BYTES = 112;
     private static final int VERSION_OVERHEAD_BYTES = 72;
-    private static final VarHandle NODES = MethodHandles.arrayElementVarHandle(Node[].class);
     // Release stores, unlike volatile ones, do not make the writer wait for its cache misses.
     private static final VarHandle NEXT = findNodeField("next", Node.class);
     private static final VarHandle NEWEST = findNodeField("newest", Version.class);
@@ -82,7 +80,7 @@ final class Generation {
 
     private final Node head = new Node(new byte[0], 0, new Version(0, null, null));
     private final NodeIndex nodeIndex = new NodeIndex(head);
-    private volatile Node[] table;
+    private volatile NodeTable table;
     /** They hide rows of older generations and of RocksDB. This generation's own rows get point deletions. */
     private volatile List<RangeDeletion> rangeDeletions = List.of();
 
@@ -93,7 +91,7 @@ final class Generation {
 
     Generation(long previousSeqno, int expectedNodeCount) {
         this.previousSeqno = previousSeqno;
-        this.table = new Node[Integer.highestOneBit(Math.clamp(expectedNodeCount, 16, 1 << 16)) * 4];
+        this.table = new NodeTable(Integer.highestOneBit(Math.clamp(expectedNodeCount * 3L / 2, 16, 1 << 18)) * 4);
     }
 
     private static VarHandle findNodeField(String name, Class<?> type) {
@@ -158,13 +156,7 @@ final class Generation {
 
     @Nullable
     Node findNode(byte[] key, long hash) {
-        Node[] nodes = table;
-        for (int slot = (int) hash & (nodes.length - 1); ; slot = (slot + 1) & (nodes.length - 1)) {
-            Node node = (Node) NODES.getAcquire(nodes, slot);
-            if (node == null || (node.hash == hash && Arrays.equals(node.key, key))) {
-                return node;
-            }
-        }
+        return table.find(key, hash);
     }
 
     @Nullable
@@ -219,22 +211,14 @@ final class Generation {
         Node node = new Node(key, hash, version);
         nodeIndex.insert(node);
         sizeBytes += NODE_OVERHEAD_BYTES + key.length;
-        if (++nodeCount * 2 <= table.length) {
-            addToTable(table, node);
+        if (++nodeCount * 2 <= table.getSlotCount()) {
+            table.add(node);
             return;
         }
-        Node[] largerTable = new Node[table.length * 4];
+        NodeTable largerTable = new NodeTable(table.getSlotCount() * 4);
         for (Node existing = getFirst(); existing != null; existing = existing.getNext()) {
-            addToTable(largerTable, existing);
+            largerTable.add(existing);
         }
         table = largerTable;
-    }
-
-    private static void addToTable(Node[] nodes, Node node) {
-        int slot = (int) node.hash & (nodes.length - 1);
-        while (nodes[slot] != null) {
-            slot = (slot + 1) & (nodes.length - 1);
-        }
-        NODES.setRelease(nodes, slot, node);
     }
 }

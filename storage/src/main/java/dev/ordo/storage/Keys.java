@@ -49,6 +49,11 @@ final class Keys {
         return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
     }
 
+    /** Returns the least key above {@code key}. */
+    static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
     /** Returns whether {@code key} is below the exclusive bound {@code to}, where null is unbounded. */
     static boolean isBelow(byte[] key, byte @Nullable [] to) {
         return to == null || Arrays.compareUnsigned(key, to) < 0;

@@ -9,16 +9,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Layers {
     final BaseSnapshot base;
-    private final RecentWrites recentWrites;
     /** Newest first; null once expired. */
     private volatile Generation @Nullable [] generations;
     /** Starts with the store's own reference, which it holds while these layers are current. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    Layers(Generation[] generations, BaseSnapshot base, RecentWrites recentWrites) {
+    Layers(Generation[] generations, BaseSnapshot base) {
         this.generations = generations;
         this.base = base;
-        this.recentWrites = recentWrites;
     }
 
     /** Adds a reference unless the last one is already gone. */
@@ -64,17 +62,14 @@ final class Layers {
     @Nullable
     VersionedValue get(byte[] key, long seqno, ReadMode mode, boolean alwaysCache) {
         long hash = Keys.computeHash(key);
-        Generation[] overlay = getGenerations(seqno);
-        if (recentWrites.mayHaveChanged(key, hash, base.seqno)) {
-            for (Generation generation : overlay) {
-                Generation.Node node = generation.findNode(key, hash);
-                Generation.Version version = node == null ? null : node.findVersion(seqno);
-                if (version != null) {
-                    return version.row();
-                }
-                if (generation.hidesOlderRow(key, seqno)) {
-                    return null;
-                }
+        for (Generation generation : getGenerations(seqno)) {
+            Generation.Node node = generation.findNode(key, hash);
+            Generation.Version version = node == null ? null : node.findVersion(seqno);
+            if (version != null) {
+                return version.row();
+            }
+            if (generation.hidesOlderRow(key, seqno)) {
+                return null;
             }
         }
         return base.get(key, hash, seqno, mode, alwaysCache);

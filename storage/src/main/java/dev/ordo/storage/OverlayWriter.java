@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * generation that is old or large enough, and drops those that RocksDB has taken over.
  */
 final class OverlayWriter implements StoreWriter {
-    /** Generations kept for range checks: about as long as the slowest commit takes. */
+    /** Generations kept for certification: about as long as the slowest commit takes. */
     private static final int HISTORY_GENERATION_COUNT = 8;
+    /** Each read consults every generation, so with this many unwritten ones only their size ends further ones. */
+    private static final int MAX_TIMED_GENERATION_COUNT = 16;
     /** A range check gives up after this many older writes. */
     private static final int MAX_RANGE_CHECK_NODE_COUNT = 256;
 
@@ -46,7 +48,7 @@ final class OverlayWriter implements StoreWriter {
         this.entrySeqno = base.seqno;
         this.active = new Generation(entrySeqno, 0);
         history.addFirst(active);
-        this.layers = new Layers(new Generation[] {active}, base, recentWrites);
+        this.layers = new Layers(new Generation[] {active}, base);
         this.published = new LayeredSnapshot(layers, entrySeqno);
     }
 
@@ -85,9 +87,7 @@ final class OverlayWriter implements StoreWriter {
 
     private void write(byte[] key, @Nullable VersionedValue row) {
         checkEntryOpen();
-        long hash = Keys.computeHash(key);
-        recentWrites.recordWrite(hash, entrySeqno);
-        active.put(key, hash, entrySeqno, row);
+        active.put(key, Keys.computeHash(key), entrySeqno, row);
     }
 
     @Override
@@ -113,7 +113,8 @@ final class OverlayWriter implements StoreWriter {
         Layers previous = layers;
         long nowNanos = System.nanoTime();
         boolean sealing = entrySeqno > active.previousSeqno
-                && (nowNanos - activeStartNanos >= generationIntervalNanos
+                && ((nowNanos - activeStartNanos >= generationIntervalNanos
+                                && previous.getPinnedGenerations().length < MAX_TIMED_GENERATION_COUNT)
                         || active.getSizeBytes() >= maxGenerationBytes);
         if (sealing) {
             sealActive();
@@ -121,7 +122,7 @@ final class OverlayWriter implements StoreWriter {
         }
         BaseSnapshot base = writeBehind.getLatestBase();
         if (sealing || base.seqno != previous.base.seqno) {
-            layers = new Layers(selectGenerations(previous, sealing, base), base, recentWrites);
+            layers = new Layers(selectGenerations(previous, sealing, base), base);
         }
         published = new LayeredSnapshot(layers, entrySeqno);
         if (previous.base.seqno != base.seqno || sealing) {
@@ -161,7 +162,17 @@ final class OverlayWriter implements StoreWriter {
 
     @Override
     public boolean mayHaveChanged(byte[] key, long seqno) {
-        return recentWrites.mayHaveChanged(key, Keys.computeHash(key), seqno);
+        long hash = Keys.computeHash(key);
+        for (Generation generation : history) {
+            Generation.Node node = generation.findNode(key, hash);
+            if (node != null && node.getNewest().seqno() > seqno) {
+                return true;
+            }
+            if (generation.previousSeqno <= seqno) {
+                return recentWrites.mayHaveDeletedRange(key, seqno);
+            }
+        }
+        return history.getLast().previousSeqno > layers.base.seqno || recentWrites.mayHaveChanged(key, hash, seqno);
     }
 
     @Override

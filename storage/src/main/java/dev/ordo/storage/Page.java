@@ -37,6 +37,8 @@ final class Page implements PageDirectory.Entry {
     private static final int HEADER_BYTES = Integer.BYTES;
     private static final int OFFSET_BITS = 16;
     private static final int LENGTH_BITS = 11;
+    private static final int SLOTS_PER_CACHE_LINE = 8;
+    private static final int FIRST_SEARCH_STRIDE = 32;
 
     record Row(byte[] key, VersionedValue value) {
         /** Returns whether a page can hold this row. */
@@ -56,8 +58,7 @@ final class Page implements PageDirectory.Entry {
     /** Set by readers and cleared by the eviction. Races only change what is evicted. */
     boolean isReferenced;
 
-    private final MemorySegment slab;
-    private final int frameOffset;
+    private final MemorySegment memory;
     private final int prefixLength;
     /** The first 16 bytes of {@code to}, which decide most comparisons without loading it. */
     private final long toFirstWord;
@@ -73,13 +74,12 @@ final class Page implements PageDirectory.Entry {
     private int liveBytes;
     private int lastInsertIndex = -1;
 
-    Page(byte[] from, byte @Nullable [] to, long changeSeqno, int frame, MemorySegment slab, int frameOffset) {
+    Page(byte[] from, byte @Nullable [] to, long changeSeqno, int frame, MemorySegment memory) {
         this.from = from;
         this.to = to;
         this.changeSeqno = changeSeqno;
         this.frame = frame;
-        this.slab = slab;
-        this.frameOffset = frameOffset;
+        this.memory = memory;
         this.prefixLength = to == null ? 0 : Arrays.mismatch(from, to);
         this.toFirstWord = to == null ? -1 : Keys.readWord(to, 0);
         this.toSecondWord = to == null ? -1 : Keys.readWord(to, Long.BYTES);
@@ -135,6 +135,17 @@ final class Page implements PageDirectory.Entry {
         long head = getHead(key);
         int low = 0;
         int high = rowCount - 1;
+        // Linear probes load their cache lines in parallel, whereas a binary search waits for each in turn.
+        for (int stride = FIRST_SEARCH_STRIDE; stride > 1; stride /= SLOTS_PER_CACHE_LINE) {
+            for (int probe = low + stride - 1; probe <= high; probe += stride) {
+                long probedHead = readSlot(probe) >>> OFFSET_BITS;
+                if (probedHead >= head) {
+                    high = probedHead > head ? probe - 1 : high;
+                    break;
+                }
+                low = probe + 1;
+            }
+        }
         while (low <= high) {
             int middle = (low + high) >>> 1;
             long slot = readSlot(middle);
@@ -161,16 +172,16 @@ final class Page implements PageDirectory.Entry {
 
     byte[] readKey(int index) {
         long address = getRecordAddress(readSlot(index));
-        int header = slab.get(HEADER, address);
+        int header = memory.get(HEADER, address);
         return readBytes(getKeyAddress(address, header), getKeyLength(header));
     }
 
     VersionedValue readValue(int index) {
         long address = getRecordAddress(readSlot(index));
-        int header = slab.get(HEADER, address);
+        int header = memory.get(HEADER, address);
         long keyAddress = getKeyAddress(address, header);
         int seqnoBits = (int) (keyAddress - address - HEADER_BYTES) * Byte.SIZE;
-        long seqno = slab.get(SEQNO, address + HEADER_BYTES) & (-1L >>> (Long.SIZE - seqnoBits));
+        long seqno = memory.get(SEQNO, address + HEADER_BYTES) & (-1L >>> (Long.SIZE - seqnoBits));
         return new VersionedValue(readBytes(keyAddress + getKeyLength(header), getValueLength(header)), seqno);
     }
 
@@ -240,7 +251,7 @@ final class Page implements PageDirectory.Entry {
 
     private int allocateRecord(Row row) {
         recordsOffset -= row.getSizeBytes() - SLOT_BYTES;
-        writeRecord((long) frameOffset + recordsOffset, row);
+        writeRecord(getFrameAddress() + recordsOffset, row);
         return recordsOffset;
     }
 
@@ -249,22 +260,22 @@ final class Page implements PageDirectory.Entry {
         byte[] value = row.value().value();
         long seqno = row.value().seqno();
         int seqnoLength = getSeqnoLength(seqno);
-        slab.set(HEADER, address, key.length | value.length << LENGTH_BITS | (seqnoLength - 1) << (2 * LENGTH_BITS));
+        memory.set(HEADER, address, key.length | value.length << LENGTH_BITS | (seqnoLength - 1) << (2 * LENGTH_BITS));
         for (int index = 0; index < seqnoLength; index++) {
-            slab.set(JAVA_BYTE, address + HEADER_BYTES + index, (byte) (seqno >>> (Byte.SIZE * index)));
+            memory.set(JAVA_BYTE, address + HEADER_BYTES + index, (byte) (seqno >>> (Byte.SIZE * index)));
         }
         long keyAddress = address + HEADER_BYTES + seqnoLength;
-        MemorySegment.copy(key, 0, slab, JAVA_BYTE, keyAddress, key.length);
-        MemorySegment.copy(value, 0, slab, JAVA_BYTE, keyAddress + key.length, value.length);
+        MemorySegment.copy(key, 0, memory, JAVA_BYTE, keyAddress, key.length);
+        MemorySegment.copy(value, 0, memory, JAVA_BYTE, keyAddress + key.length, value.length);
     }
 
     private int compareKey(long address, byte[] key) {
-        int header = slab.get(HEADER, address);
+        int header = memory.get(HEADER, address);
         long keyAddress = getKeyAddress(address, header);
         int length = getKeyLength(header);
         for (int offset = prefixLength; offset < length; offset += Long.BYTES) {
             int excessBits = Math.max(0, offset + Long.BYTES - length) * Byte.SIZE;
-            long word = slab.get(BIG_ENDIAN_LONG, keyAddress + offset) & (-1L << excessBits);
+            long word = memory.get(BIG_ENDIAN_LONG, keyAddress + offset) & (-1L << excessBits);
             int order = Long.compareUnsigned(word, Keys.readWord(key, offset));
             if (order != 0) {
                 return order;
@@ -275,13 +286,13 @@ final class Page implements PageDirectory.Entry {
 
     private byte[] readBytes(long address, int length) {
         byte[] bytes = new byte[length];
-        MemorySegment.copy(slab, JAVA_BYTE, address, bytes, 0, length);
+        MemorySegment.copy(memory, JAVA_BYTE, address, bytes, 0, length);
         return bytes;
     }
 
     private int getRowSizeBytes(int index) {
         long address = getRecordAddress(readSlot(index));
-        int header = slab.get(HEADER, address);
+        int header = memory.get(HEADER, address);
         return SLOT_BYTES
                 + (int) (getKeyAddress(address, header) - address)
                 + getKeyLength(header)
@@ -293,25 +304,33 @@ final class Page implements PageDirectory.Entry {
     }
 
     private long readSlot(int index) {
-        return slab.get(JAVA_LONG_UNALIGNED, getSlotAddress(index));
+        return memory.get(JAVA_LONG_UNALIGNED, getSlotAddress(index));
     }
 
     private void writeSlot(int index, byte[] key, int recordOffset) {
-        slab.set(JAVA_LONG_UNALIGNED, getSlotAddress(index), getHead(key) << OFFSET_BITS | recordOffset);
+        memory.set(JAVA_LONG_UNALIGNED, getSlotAddress(index), getHead(key) << OFFSET_BITS | recordOffset);
     }
 
     /** Moves the slots from {@code index} on to {@code newIndex}. */
     private void moveSlots(int index, int newIndex) {
         MemorySegment.copy(
-                slab, getSlotAddress(index), slab, getSlotAddress(newIndex), (long) (rowCount - index) * SLOT_BYTES);
+                memory,
+                getSlotAddress(index),
+                memory,
+                getSlotAddress(newIndex),
+                (long) (rowCount - index) * SLOT_BYTES);
+    }
+
+    private long getFrameAddress() {
+        return (long) frame * SIZE_BYTES;
     }
 
     private long getSlotAddress(int index) {
-        return frameOffset + (long) index * SLOT_BYTES;
+        return getFrameAddress() + (long) index * SLOT_BYTES;
     }
 
     private long getRecordAddress(long slot) {
-        return frameOffset + (slot & (SIZE_BYTES - 1));
+        return getFrameAddress() + (slot & (SIZE_BYTES - 1));
     }
 
     private static long getKeyAddress(long address, int header) {

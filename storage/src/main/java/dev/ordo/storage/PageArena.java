@@ -9,14 +9,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The native memory of the range cache's pages, allocated in slabs as it is needed, and the CLOCK order in which they
+ * The native memory of the range cache's pages, and the CLOCK order in which they
  * are evicted. Used by one thread.
  */
 final class PageArena implements AutoCloseable {
-    private static final int FRAMES_PER_SLAB = 255;
+    /**
+     * Frames beyond the limit: new pages are built before old ones are evicted, and a reader's inconsistent offsets may
+     * reach into the following frame.
+     */
+    private static final int SPARE_FRAME_COUNT = 64;
 
     private final Arena arena = Arena.ofShared();
-    private final List<MemorySegment> slabs = new ArrayList<>();
+    private final MemorySegment memory;
     /** The page in each frame, or null if the frame is free. */
     private final List<@Nullable Page> frames = new ArrayList<>();
 
@@ -24,23 +28,17 @@ final class PageArena implements AutoCloseable {
     private volatile int pageCount;
     private int clockHand;
 
+    PageArena(long maxPageCount) {
+        memory = HugePages.allocate((maxPageCount + SPARE_FRAME_COUNT) * Page.SIZE_BYTES, arena);
+    }
+
     /** Returns an empty page for {@code [from, to)}. */
     Page allocatePage(byte[] from, byte @Nullable [] to, long changeSeqno) {
         int frame = freeFrames.isEmpty() ? frames.size() : freeFrames.pop();
         if (frame == frames.size()) {
             frames.add(null);
         }
-        if (frame / FRAMES_PER_SLAB == slabs.size()) {
-            // The spare frame keeps a read of inconsistent offsets inside the slab.
-            slabs.add(arena.allocate((FRAMES_PER_SLAB + 1L) * Page.SIZE_BYTES, Page.SIZE_BYTES));
-        }
-        Page page = new Page(
-                from,
-                to,
-                changeSeqno,
-                frame,
-                slabs.get(frame / FRAMES_PER_SLAB),
-                frame % FRAMES_PER_SLAB * Page.SIZE_BYTES);
+        Page page = new Page(from, to, changeSeqno, frame, memory);
         frames.set(frame, page);
         pageCount = frames.size() - freeFrames.size();
         return page;

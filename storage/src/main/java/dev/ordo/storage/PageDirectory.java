@@ -35,21 +35,26 @@ final class PageDirectory {
 
         /** Returns the index of the last child that starts below {@code key}, or at it if inclusive; -1 if none. */
         int findChild(byte[] key, long firstWord, long secondWord, boolean inclusive) {
+            // A linear search lets the CPU load the array's cache lines in parallel.
             int low = 0;
-            int high = words.length / 2 - 1;
-            while (low <= high) {
+            while (2 * low < words.length
+                    && Keys.compareWords(words[2 * low], words[2 * low + 1], firstWord, secondWord) < 0) {
+                low++;
+            }
+            int high = low;
+            while (2 * high < words.length && words[2 * high] == firstWord && words[2 * high + 1] == secondWord) {
+                high++;
+            }
+            while (low < high) {
                 int middle = (low + high) >>> 1;
-                int order = Keys.compareWords(words[2 * middle], words[2 * middle + 1], firstWord, secondWord);
-                if (order == 0) {
-                    order = Arrays.compareUnsigned(children[middle].getFirstPage().from, key);
-                }
+                int order = Arrays.compareUnsigned(children[middle].getFirstPage().from, key);
                 if (order < 0 || (order == 0 && inclusive)) {
                     low = middle + 1;
                 } else {
-                    high = middle - 1;
+                    high = middle;
                 }
             }
-            return high;
+            return low - 1;
         }
 
         int findChild(byte[] key, boolean inclusive) {

@@ -6,34 +6,35 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes all changes to a {@link RangeCache}, on the write-behind thread: it applies generations, loads the ranges that
- * readers missed, and splits, merges and evicts pages. A row that is too large for a page is a gap between two pages.
+ * Makes all changes to a {@link RangeCache}, on the write-behind thread: it applies generations, adds loaded ranges,
+ * and splits, merges and evicts pages. A row that is too large for a page is a gap between two pages.
  */
 final class RangeCacheUpdater implements AutoCloseable {
     /** A new page is filled up to this, which leaves room for updates. */
     private static final int FILL_BYTES = Page.SIZE_BYTES * 7 / 8;
     /** What a load plans for each page. The margin absorbs the unevenness of whole rows. */
-    private static final int PLANNED_BYTES = Page.SIZE_BYTES * 13 / 16;
-    /** While the cache is less than half full, a load reads this many pages in each direction instead of one. */
-    private static final int READAHEAD_PAGE_COUNT = 8;
+    static final int PLANNED_BYTES = Page.SIZE_BYTES * 13 / 16;
     /** A page below this is merged with a neighbor if both together are below twice this. */
-    private static final int UNDERFLOW_BYTES = Page.SIZE_BYTES / 4;
-
-    /** The rows that a load read in one direction, and the bound up to which there are no others. */
-    private record LoadedRows(List<Page.Row> rows, byte @Nullable [] bound, boolean endsAtLargeRow) {}
+    static final int UNDERFLOW_BYTES = Page.SIZE_BYTES / 4;
 
     private final RangeCache cache;
-    private final PageArena arena = new PageArena();
+    private final PageArena arena;
     private final long maxPageCount;
 
     RangeCacheUpdater(RangeCache cache, long maxBytes) {
         this.cache = cache;
         this.maxPageCount = maxBytes / Page.SIZE_BYTES;
+        this.arena = new PageArena(maxPageCount);
     }
 
     /** Thread-safe. */
     long getSizeBytes() {
         return (long) arena.getPageCount() * Page.SIZE_BYTES;
+    }
+
+    /** Returns whether the cache is less than half full, so that pages may be loaded before they are read. */
+    boolean hasSpareRoom() {
+        return arena.getPageCount() < maxPageCount / 2;
     }
 
     /** Evicts the pages that overlap {@code deletion}. */
@@ -104,7 +105,8 @@ final class RangeCacheUpdater implements AutoCloseable {
         } else {
             buildPages(rows, page.from, page.to, seqno, pages);
         }
-        pages.forEach(built -> built.isReferenced = page.isReferenced);
+        // The row's own page must be read anew, or appending would mark an endless series of pages as referenced.
+        pages.forEach(built -> built.isReferenced = page.isReferenced && !Arrays.equals(built.from, row.key()));
         replacePages(List.of(page), pages);
     }
 
@@ -131,64 +133,21 @@ final class RangeCacheUpdater implements AutoCloseable {
         replacePages(List.of(first, second), pages);
     }
 
-    /**
-     * Loads the rows on each side of {@code request} from {@code base}, which holds exactly the generations that
-     * were applied.
-     *
-     * @return false if the load evicted pages or met a large row, so that further loads are of doubtful use
-     */
-    boolean load(RangeCache.LoadRequest request, BaseSnapshot base) {
-        byte[] key = request.key();
-        PageDirectory directory = cache.getDirectory();
-        if (maxPageCount == 0 || directory.findCovering(key, request.below()) != null) {
-            return true;
-        }
-        Page previous = directory.findPrevious(key, false);
-        Page next = directory.findNext(key);
-        byte[] gapFrom = previous == null || previous.to == null ? new byte[0] : previous.to;
-        int maxBytes = PLANNED_BYTES
-                * (arena.getPageCount() + 2 * READAHEAD_PAGE_COUNT < maxPageCount / 2 ? READAHEAD_PAGE_COUNT : 1);
-        LoadedRows lower = readRows(base, gapFrom, key, true, maxBytes);
-        LoadedRows upper = readRows(base, key, next == null ? null : next.from, false, maxBytes);
-        byte[] from = lower.bound() == null ? gapFrom : lower.bound();
-        byte[] to = upper.bound();
-        if (!Keys.isBelow(from, to)) {
-            return false;
-        }
-        List<Page.Row> rows = new ArrayList<>(lower.rows().reversed());
-        rows.addAll(upper.rows());
+    /** Adds the gap {@code [from, to)}, which holds exactly {@code rows} at {@code seqno}; false if that evicts pages. */
+    boolean addRange(List<Page.Row> rows, byte[] from, byte @Nullable [] to, long seqno) {
         List<Page> pages = new ArrayList<>();
-        buildPages(rows, from, to, base.seqno, pages);
-        pages.forEach(built -> built.isReferenced = true);
+        buildPages(rows, from, to, seqno, pages);
         boolean hadRoom = arena.getPageCount() <= maxPageCount;
         replacePages(List.of(), pages);
-        Page loaded = cache.getDirectory().findCovering(from, false);
-        if (loaded != null) {
-            mergeIfUnderflowing(loaded);
+        Page added = cache.getDirectory().findCovering(from, false);
+        if (added != null) {
+            mergeIfUnderflowing(added);
         }
-        return hadRoom && !lower.endsAtLargeRow() && !upper.endsAtLargeRow();
-    }
-
-    /** Reads up to {@code maxBytes} of rows from one end of {@code [from, to)}. */
-    private static LoadedRows readRows(
-            BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse, int maxBytes) {
-        List<Page.Row> rows = new ArrayList<>();
-        int sizeBytes = 0;
-        try (RocksCursor cursor = new RocksCursor(base, from, to, reverse, ReadMode.BLOCKING, false)) {
-            while (cursor.next()) {
-                Page.Row row = new Page.Row(cursor.getKey(), cursor.getRow());
-                if (!row.isCacheable() || (sizeBytes += row.getSizeBytes()) > maxBytes) {
-                    byte[] reverseBound = rows.isEmpty() ? to : rows.getLast().key();
-                    return new LoadedRows(rows, reverse ? reverseBound : getBoundBelow(row.key()), !row.isCacheable());
-                }
-                rows.add(row);
-            }
-        }
-        return new LoadedRows(rows, reverse ? from : to, false);
+        return hadRoom;
     }
 
     /** Returns an upper bound of limited length that excludes {@code key} and no cacheable key below it. */
-    private static byte[] getBoundBelow(byte[] key) {
+    static byte[] getBoundBelow(byte[] key) {
         return key.length > Page.MAX_ROW_BYTES ? Arrays.copyOf(key, Page.MAX_ROW_BYTES + 1) : key;
     }
 
@@ -216,7 +175,7 @@ final class RangeCacheUpdater implements AutoCloseable {
         return page;
     }
 
-    private static int sumBytes(List<Page.Row> rows) {
+    static int sumBytes(List<Page.Row> rows) {
         int sizeBytes = 0;
         for (Page.Row row : rows) {
             sizeBytes += row.getSizeBytes();

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An upper bound on each key's last write, in constant memory: one seqno per hash bucket, and the latest range
- * deletions. One thread writes. A reader sees at least the writes up to the snapshot that it holds.
+ * deletions. The writer records range deletions at once. The write-behind thread records the other writes, so a reader
+ * sees at least those up to its base snapshot.
  */
 final class RecentWrites {
     private static final int MAX_RANGE_DELETION_COUNT = 32;
@@ -23,6 +24,7 @@ final class RecentWrites {
         rangeDeletions = new RangeDeletions(initialSeqno, initialSeqno, List.of());
     }
 
+    /** Records a write at or before {@code seqno}, which is not below that of any earlier call. */
     void recordWrite(long hash, long seqno) {
         lastWriteSeqnos.setRelease(getBucket(hash), seqno);
     }
@@ -37,11 +39,13 @@ final class RecentWrites {
         rangeDeletions = new RangeDeletions(forgottenSeqno, deletion.seqno(), deletions);
     }
 
-    /** False proves that no entry after {@code seqno} wrote or deleted {@code key}. */
+    /** False proves that no recorded write after {@code seqno} was of {@code key}. */
     boolean mayHaveChanged(byte[] key, long hash, long seqno) {
-        if (lastWriteSeqnos.getAcquire(getBucket(hash)) > seqno) {
-            return true;
-        }
+        return lastWriteSeqnos.getAcquire(getBucket(hash)) > seqno || mayHaveDeletedRange(key, seqno);
+    }
+
+    /** False proves that no range deletion after {@code seqno} contained {@code key}. */
+    boolean mayHaveDeletedRange(byte[] key, long seqno) {
         RangeDeletions known = rangeDeletions;
         if (known.newestSeqno() <= seqno) {
             return false;

@@ -168,6 +168,10 @@ final class RocksDatabase implements AutoCloseable {
         return Math.clamp((double) (value - start) / (double) (full - start), 0, 1);
     }
 
+    long readTableFileBytes() {
+        return readProperty("rocksdb.live-sst-files-size");
+    }
+
     long readPendingCompactionBytes() {
         return readProperty("rocksdb.estimate-pending-compaction-bytes");
     }

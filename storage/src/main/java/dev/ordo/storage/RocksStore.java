@@ -129,7 +129,7 @@ public final class RocksStore implements Store {
                     writeBehind.getSealedBytes(),
                     writeBehind.getRangeCacheBytes(),
                     context.rowCache().getSizeBytes(),
-                    database.readProperty("rocksdb.live-sst-files-size"),
+                    database.readTableFileBytes(),
                     writeBehind.getRangeCacheBytes()
                             + database.readProperty("rocksdb.block-cache-usage")
                             + database.readProperty("rocksdb.size-all-mem-tables")

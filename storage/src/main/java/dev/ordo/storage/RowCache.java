@@ -38,7 +38,7 @@ final class RowCache {
         this.maxBytes = maxBytes;
     }
 
-    /** Returns an entry that is valid at the published {@code seqno}, or null. */
+    /** Returns an entry that is valid in the base snapshot at {@code seqno}, or null. */
     @Nullable
     Entry find(byte[] key, long hash, long seqno) {
         Entry entry = findAnyVersion(key, hash);
@@ -46,6 +46,11 @@ final class RowCache {
             return null;
         }
         return seqno <= entry.lastSeqno() || !recentWrites.mayHaveChanged(key, hash, entry.lastSeqno()) ? entry : null;
+    }
+
+    /** Records a write in the base snapshot at {@code seqno}, before that snapshot is published. */
+    void recordWrite(long hash, long seqno) {
+        recentWrites.recordWrite(hash, seqno);
     }
 
     boolean containsAnyVersion(byte[] key, long hash) {

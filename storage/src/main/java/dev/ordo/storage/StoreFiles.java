@@ -27,7 +27,7 @@ public final class StoreFiles {
             RecentWrites noWrites = new RecentWrites(1, seqno);
             BaseSnapshot base = new BaseSnapshot(new BaseSnapshot.Context(database, new RowCache(0, noWrites)), seqno);
             try {
-                return query.apply(new LayeredSnapshot(new Layers(new Generation[0], base, noWrites), seqno));
+                return query.apply(new LayeredSnapshot(new Layers(new Generation[0], base), seqno));
             } finally {
                 base.release();
             }

@@ -20,13 +20,9 @@ final class WriteBehind implements Runnable {
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CLOSING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** Loads take at most one part in this many of the time while they fill the range cache. */
-    private static final int FILLING_LOAD_COST = 2;
-    /** The same once they evict pages, which gains nothing if reads are uniform over more data than the cache holds. */
-    private static final int EVICTING_LOAD_COST = 32;
-
     private final BaseSnapshot.Context context;
     private final RangeCacheUpdater rangeCacheUpdater;
+    private final RangeLoader rangeLoader;
     private final StoreOptions options;
     private final LayerReclaimer reclaimer;
     private final Thread thread;
@@ -42,12 +38,15 @@ final class WriteBehind implements Runnable {
     private volatile @Nullable Throwable failure;
     private volatile @Nullable String diskFullMessage;
     private long lastFlushNanos = System.nanoTime();
-    /** Loads have used their share of the time up to this instant. */
-    private long loadBudgetNanos = System.nanoTime();
 
     WriteBehind(BaseSnapshot.Context context, StoreOptions options, LayerReclaimer reclaimer, long initialSeqno) {
         this.context = context;
         this.rangeCacheUpdater = new RangeCacheUpdater(context.rangeCache(), options.rangeCacheBytes());
+        this.rangeLoader = new RangeLoader(
+                context.rangeCache(),
+                rangeCacheUpdater,
+                options.rangeCacheBytes(),
+                context.database().readTableFileBytes());
         this.options = options;
         this.reclaimer = reclaimer;
         this.durableLogSeqno = new AtomicLong(initialSeqno);
@@ -130,7 +129,7 @@ final class WriteBehind implements Runnable {
         try {
             while (!stopping) {
                 writeUnlessDiskFull();
-                loadRequestedRanges();
+                rangeLoader.loadRanges(latestBase, () -> stopping || (isWriting() && diskFullMessage == null));
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();
@@ -192,26 +191,11 @@ final class WriteBehind implements Runnable {
         RowCache rowCache = context.rowCache();
         for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
             Generation.Version version = node.getNewest();
+            rowCache.recordWrite(node.hash, generation.getLastSeqno());
             if (!rangeCacheUpdater.applyWrite(node.key, version.row(), version.seqno())
                     && rowCache.containsAnyVersion(node.key, node.hash)) {
                 rowCache.put(node.key, node.hash, version.row(), generation.getLastSeqno());
             }
-        }
-    }
-
-    /** Loads ranges until their share of the time is used, or a generation is ready. */
-    private void loadRequestedRanges() {
-        long nowNanos = System.nanoTime();
-        long deadlineNanos = nowNanos;
-        loadBudgetNanos = Math.max(loadBudgetNanos, nowNanos - IDLE_NANOS);
-        for (RangeCache.LoadRequest request;
-                loadBudgetNanos < deadlineNanos
-                        && !(isWriting() && diskFullMessage == null)
-                        && (request = context.rangeCache().pollLoadRequest()) != null; ) {
-            boolean isFilling = rangeCacheUpdater.load(request, latestBase);
-            long startNanos = nowNanos;
-            nowNanos = System.nanoTime();
-            loadBudgetNanos += (nowNanos - startNanos) * (isFilling ? FILLING_LOAD_COST : EVICTING_LOAD_COST);
         }
     }
 

@@ -87,6 +87,18 @@ class RangeCacheTest {
     }
 
     @Test
+    void preloadsASmallStoreButForItsLargeRows() {
+        try (RocksStore store = openStore(1000)) {
+            putRows(store, 0, 20_000, 100);
+            putRows(store, 5000, 5100, Page.MAX_ROW_BYTES);
+        }
+        try (RocksStore store = openStore(1000)) {
+            await().until(() -> store.getStatistics().rangeCacheBytes() > 19_900L * 117);
+            await().until(() -> countRocksGets(store, 20_000) == 100);
+        }
+    }
+
+    @Test
     void staysWithinItsLimitAndKeepsTheRangesThatAreRead() {
         try (RocksStore store = openStore(20)) {
             putRows(store, 0, 200, 100);
@@ -123,7 +135,7 @@ class RangeCacheTest {
     void neverReturnsARowThatIsPartlyOverwritten() throws Exception {
         RangeCache cache = new RangeCache();
         byte[] key = {1};
-        try (PageArena arena = new PageArena();
+        try (PageArena arena = new PageArena(1);
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Page page = arena.allocatePage(key, null, 0);
             page.append(new Page.Row(key, new VersionedValue(History.createValue(0, 1, 2000), 1)));
