@@ -301,7 +301,7 @@ public final class Broadcast {
             // A removed site can still connect. It may neither read rows nor steer the cluster.
             case Submission _, PayloadRequest _, Handover _, ConfigurationRequest _
             when !SiteSet.contains(log.getRecipientSet(), peer.id) -> {}
-            case Submission submission -> pool.add(submission.payload());
+            case Submission submission -> pool.add(submission.payload(), peer.id);
             case Order order -> {
                 if (election.observeSequencer(peer, order.view())) {
                     peer.recordLastPosition(new LogPosition(order.view(), order.getLastSeqno()));
@@ -341,7 +341,7 @@ public final class Broadcast {
         pool.prune(log.getStableState());
         rejoining.runTimers(delivery.awaitsState());
         election.runTimers(heartbeats.isEligible(), placement.getAdvertisedCostMillis());
-        repair.runTimers(follower.lacksViewStart());
+        repair.runTimers(follower.lacksViewStart(), follower.awaitsQueuedPayload());
         if (election.hasWorkingSequencer() && !delivery.awaitsState()) {
             sendRequests();
         }

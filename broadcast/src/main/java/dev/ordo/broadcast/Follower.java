@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's side of ordering: it joins the sequencer's assignments with the origins' payloads, and appends the
@@ -34,6 +35,9 @@ final class Follower {
     /** Missing payloads up to this seqno have been requested. */
     private long requestedSeqno;
 
+    /** The payload at which the last {@link #flush} stopped. */
+    private @Nullable PayloadId awaitedId;
+
     Follower(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, PayloadPool pool, Election election) {
         this.site = site;
         this.log = log;
@@ -53,6 +57,11 @@ final class Follower {
         return !orders.isEmpty() && orders.firstKey() > log.getLastSeqno() + 1;
     }
 
+    /** Returns whether the log waits for a payload that is probably queued on a congested link. */
+    boolean awaitsQueuedPayload() {
+        return awaitedId != null && pool.isQueued(awaitedId);
+    }
+
     /** Buffers an assignment of the current view. */
     void handleOrder(Order order) {
         dropOrdersOfOldView();
@@ -62,6 +71,9 @@ final class Follower {
         long byteCount = 0;
         for (OrderItem item : order.items()) {
             byteCount += item instanceof InlineBody inline ? Entry.estimateBytes(inline.body()) : REFERENCE_BYTES;
+            if (item instanceof PayloadId id) {
+                pool.recordOrdered(id);
+            }
         }
         if (orders.putIfAbsent(order.firstSeqno(), new BufferedOrder(order, site.getNowNanos(), byteCount)) == null) {
             bufferedBytes += byteCount;
@@ -74,6 +86,7 @@ final class Follower {
     /** Appends the entries that are complete. Returns the nanoseconds until it should be called again. */
     long flush() {
         dropOrdersOfOldView();
+        awaitedId = null;
         if (orders.isEmpty() || election.suspectsSequencer()) {
             return Long.MAX_VALUE;
         }
@@ -84,11 +97,13 @@ final class Follower {
                 break;
             }
             for (; seqno <= order.getLastSeqno(); seqno++) {
-                Entry.Body body = switch (order.items().get((int) (seqno - order.firstSeqno()))) {
+                OrderItem item = order.items().get((int) (seqno - order.firstSeqno()));
+                Entry.Body body = switch (item) {
                     case InlineBody inline -> inline.body();
                     case PayloadId id -> pool.find(id);
                 };
                 if (body == null) {
+                    awaitedId = (PayloadId) item;
                     return log.getLastView() == bufferedView ? requestMissingPayloads() : Long.MAX_VALUE;
                 }
                 Entry entry = new Entry(seqno, order.view(), order.stableSeqno(), body);
@@ -105,6 +120,7 @@ final class Follower {
         if (bufferedView != election.getView()) {
             bufferedView = election.getView();
             orders.clear();
+            pool.forgetOrdered();
             bufferedBytes = 0;
             requestedSeqno = 0;
         }
@@ -129,7 +145,7 @@ final class Follower {
             }
             long seqno = buffered.getKey();
             for (OrderItem item : buffered.getValue().order().items()) {
-                if (seqno > lastSeqno && item instanceof PayloadId id && pool.find(id) == null) {
+                if (seqno > lastSeqno && item instanceof PayloadId id && pool.find(id) == null && !pool.isQueued(id)) {
                     missingPayloads.add(new MissingPayload(seqno, id));
                 }
                 requestedSeqno = seqno++;

@@ -68,8 +68,13 @@ final class LogRepair {
         repairableNanos = site.getNowNanos();
     }
 
-    /** Starts a repair if the log has lagged for a while, or at once if {@code isUrgent}. */
-    void runTimers(boolean isUrgent) {
+    /**
+     * Starts a repair if the log has lagged for a while, or at once if {@code isUrgent}.
+     *
+     * @param isCongested whether the entries are on their way. A repair would send them twice, so it starts only if a
+     *     majority has left this site behind for longer
+     */
+    void runTimers(boolean isUrgent, boolean isCongested) {
         if (election.getRole() != Role.FOLLOWER || !log.hasBase() || !disk.hasCapacity()) {
             progressNanos = site.getNowNanos();
             repairableNanos = site.getNowNanos();
@@ -84,13 +89,13 @@ final class LogRepair {
             avoid(currentSource);
         }
         LogPosition lastPosition = log.getLastPosition();
-        LogPosition bestPosition = findBestPosition();
+        LogPosition bestPosition = findBestPosition(isCongested && !isUrgent);
         if (!target.isAfter(lastPosition) || target.isAfter(bestPosition)) {
             target = bestPosition;
             targetNanos = site.getNowNanos();
         }
-        if (target.isAfter(lastPosition)
-                && (isUrgent || site.getNanosSince(targetNanos) >= site.failureTimeoutNanos / 4)) {
+        long maxLagNanos = isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4;
+        if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
             startRepair();
         } else {
             repairableNanos = site.getNowNanos();
@@ -192,11 +197,12 @@ final class LogRepair {
         return election.isAvailable(peer) && peer.report.serves(site.id);
     }
 
-    private LogPosition findBestPosition() {
+    private LogPosition findBestPosition(boolean isStableOnly) {
         LogPosition bestPosition = LogPosition.NONE;
         for (Peer peer : peers.getAll()) {
-            if (canServe(peer) && peer.lastPosition.isAfter(bestPosition)) {
-                bestPosition = peer.lastPosition;
+            LogPosition position = isStableOnly ? peer.report.stablePosition() : peer.lastPosition;
+            if (canServe(peer) && position.isAfter(bestPosition)) {
+                bestPosition = position;
             }
         }
         return bestPosition;

@@ -15,6 +15,11 @@ final class PayloadPool {
     /** An origin's payloads are dropped once it has sent nothing for this many failure timeouts. */
     private static final int EXPIRY_TIMEOUTS = 5;
 
+    /** After a late payload, its link counts as congested for a failure timeout, and this much for each byte. */
+    private static final long BACKLOG_NANOS_PER_BYTE = 80_000;
+
+    private static final int MAX_BACKLOG_TIMEOUTS = 10;
+
     /** The payloads of one incarnation of one origin. */
     static final class OriginQueue {
         private final int originSiteId;
@@ -28,6 +33,18 @@ final class PayloadPool {
         private long gapEndCounter;
 
         private long gapDeadlineNanos;
+
+        /** The highest counter in an assignment: so far, at the last {@link #prune}, and at the one before. */
+        private long orderedCounter;
+
+        private long sampledOrderedCounter;
+        private long overdueCounter;
+
+        /** The highest counter that the origin itself has sent here. */
+        private long streamedCounter;
+
+        /** Until when the origin's stream counts as flowing behind the seqnos. */
+        private long backlogEndNanos;
 
         private OriginQueue(int originSiteId) {
             this.originSiteId = originSiteId;
@@ -77,6 +94,14 @@ final class PayloadPool {
             byteCount = 0;
             epochStartCounter = 0;
             gapEndCounter = 0;
+            streamedCounter = 0;
+            forgetOrdered();
+        }
+
+        private void forgetOrdered() {
+            orderedCounter = 0;
+            sampledOrderedCounter = 0;
+            overdueCounter = 0;
         }
     }
 
@@ -92,13 +117,28 @@ final class PayloadPool {
         return queues;
     }
 
-    void add(Payload payload) {
+    /** Adds a payload that {@code senderSiteId} has sent. */
+    void add(Payload payload, int senderSiteId) {
         OriginQueue queue = getQueue(payload.originSiteId());
         if (queue.incarnation != payload.incarnation()) {
             queue.clear();
             queue.incarnation = payload.incarnation();
         }
         queue.lastAddedNanos = site.getNowNanos();
+        boolean isLate;
+        if (senderSiteId == payload.originSiteId() && payload.counter() > queue.streamedCounter) {
+            queue.streamedCounter = payload.counter();
+            isLate = payload.counter() <= queue.overdueCounter;
+        } else {
+            isLate = isBacklogged(getQueue(senderSiteId)); // The sender's own stream waits behind this copy.
+        }
+        if (isLate) {
+            long durationNanos = Math.min(
+                    site.failureTimeoutNanos + payload.data().length * BACKLOG_NANOS_PER_BYTE,
+                    MAX_BACKLOG_TIMEOUTS * site.failureTimeoutNanos);
+            OriginQueue senderQueue = getQueue(senderSiteId);
+            senderQueue.backlogEndNanos = Math.max(senderQueue.backlogEndNanos, site.getNowNanos() + durationNanos);
+        }
         if (queue.payloadsByCounter.putIfAbsent(payload.counter(), payload) != null) {
             return;
         }
@@ -118,6 +158,37 @@ final class PayloadPool {
         return queue.incarnation == id.incarnation() ? queue.payloadsByCounter.get(id.counter()) : null;
     }
 
+    /** Notes that a sequencer has assigned a seqno to the payload. */
+    void recordOrdered(PayloadId id) {
+        OriginQueue queue = getQueue(id.originSiteId());
+        if (queue.incarnation == id.incarnation()) {
+            queue.orderedCounter = Math.max(queue.orderedCounter, id.counter());
+        }
+    }
+
+    /** Forgets the assignments, which a new view may not keep. */
+    void forgetOrdered() {
+        queues.forEach(OriginQueue::forgetOrdered);
+    }
+
+    /** Returns the origin's highest counter that was passed to {@link #recordOrdered}. */
+    long getOrderedCounter(int originSiteId) {
+        return getQueue(originSiteId).orderedCounter;
+    }
+
+    /**
+     * Returns whether the missing payload is probably queued on a congested link: its origin's stream flows, but behind the
+     * seqnos. A second copy would only add to the congestion.
+     */
+    boolean isQueued(PayloadId id) {
+        OriginQueue queue = getQueue(id.originSiteId());
+        return queue.incarnation == id.incarnation() && id.counter() > queue.streamedCounter && isBacklogged(queue);
+    }
+
+    private boolean isBacklogged(OriginQueue queue) {
+        return site.getNowNanos() < queue.backlogEndNanos;
+    }
+
     void clear(int originSiteId) {
         getQueue(originSiteId).clear();
     }
@@ -125,6 +196,8 @@ final class PayloadPool {
     /** Drops the payloads that are stable, and those of silent origins. */
     void prune(OrderState stableState) {
         for (OriginQueue queue : queues) {
+            queue.overdueCounter = queue.sampledOrderedCounter;
+            queue.sampledOrderedCounter = queue.orderedCounter;
             if (site.getNanosSince(queue.lastAddedNanos) > EXPIRY_TIMEOUTS * site.failureTimeoutNanos) {
                 queue.clear();
             } else if (queue.incarnation == stableState.getIncarnation(queue.originSiteId)) {

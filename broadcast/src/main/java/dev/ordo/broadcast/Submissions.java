@@ -8,6 +8,13 @@ final class Submissions {
     /** The timeout grows by this much for each byte of the next payload, which allows for 10 MB/s. */
     private static final long TRANSFER_NANOS_PER_BYTE = 100;
 
+    /** It also allows for 1 Mbit/s, up to this many failure timeouts, since resubmissions worsen a congestion. */
+    private static final int SLOW_TRANSFER_TIMEOUTS = 3;
+
+    private static final long SLOW_TRANSFER_NANOS_PER_BYTE = 8000;
+
+    private static final int MAX_BACKOFF_FACTOR = 3;
+
     private final LocalSite site;
     private final Peers peers;
     private final Outbox outbox;
@@ -28,6 +35,9 @@ final class Submissions {
     private long orderedCounter;
     /** When a payload was last ordered or resubmitted, or none was waiting. */
     private long progressNanos;
+
+    /** The timeouts since the last progress. */
+    private int timeoutCount;
 
     Submissions(LocalSite site, Peers peers, Outbox outbox, ReplicatedLog log, PayloadPool pool, Election election) {
         this.site = site;
@@ -99,12 +109,14 @@ final class Submissions {
         resubmittedRouteNanos = routeChangedNanos;
         resubmittedView = election.getView();
         long previousCounter = orderedCounter;
-        orderedCounter = log.getLastState().getCounter(site.id);
+        // The log may lag behind the assignments, because it waits for another origin's payload.
+        orderedCounter = Math.max(log.getLastState().getCounter(site.id), pool.getOrderedCounter(site.id));
 
         if (sentPayloads.isEmpty()
                 || sentPayloads.getLast().counter() <= orderedCounter
                 || orderedCounter != previousCounter) {
             progressNanos = site.getNowNanos();
+            timeoutCount = 0;
         }
         if (!isNewRoute && site.isRecent(progressNanos)) {
             return;
@@ -112,18 +124,25 @@ final class Submissions {
         List<Payload> unorderedPayloads = sentPayloads.stream()
                 .filter(payload -> payload.counter() > orderedCounter)
                 .toList();
-        if (isNewRoute
-                || site.getNanosSince(progressNanos)
-                        >= site.failureTimeoutNanos
-                                + unorderedPayloads.getFirst().data().length * TRANSFER_NANOS_PER_BYTE) {
+        if (isNewRoute || site.getNanosSince(progressNanos) >= computeTimeoutNanos(unorderedPayloads.getFirst())) {
             progressNanos = site.getNowNanos();
-            site.resubmittedPayloadCount += unorderedPayloads.size();
-            unorderedPayloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
+            timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
+            // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
+            List<Payload> payloads = timeoutCount == 1 ? List.of(unorderedPayloads.getLast()) : unorderedPayloads;
+            site.resubmittedPayloadCount += payloads.size();
+            payloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
         }
     }
 
+    private long computeTimeoutNanos(Payload payload) {
+        long byteCount = payload.data().length;
+        return site.failureTimeoutNanos * Math.min(1 + timeoutCount, MAX_BACKOFF_FACTOR)
+                + byteCount * TRANSFER_NANOS_PER_BYTE
+                + Math.min(byteCount * SLOW_TRANSFER_NANOS_PER_BYTE, SLOW_TRANSFER_TIMEOUTS * site.failureTimeoutNanos);
+    }
+
     private void send(Payload payload, long recipientSet) {
-        pool.add(payload);
+        pool.add(payload, site.id);
         outbox.addPayload(payload, recipientSet);
     }
 }

@@ -12,10 +12,16 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>It limits the number of the site's transactions in flight to a window. While queueing delay stands above a target,
  * the window is what the site completes in its delay-free latency plus that target (Little's law). The pipeline thus
  * stays full and the queue stays short. The delay is the site's own or that of the fastest majority, so a slow
- * minority throttles only its own clients.
+ * minority throttles only its own clients. Once the majority is overloaded too, {@link CatchUpHeadroom} lets the slowest
+ * site's delay count, within a limit.
  */
 final class AdmissionControl {
     private static final int MIN_WINDOW = 64;
+
+    /** A majority's delay above this endangers the leases. Expensive transactions then get less than {@link #MIN_WINDOW}. */
+    private static final long SEVERE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    private static final int MIN_SEVERE_WINDOW = 2;
     private static final int MAX_WINDOW = 50_000;
     private static final long MAX_PENDING_BYTES = 64 << 20;
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -54,6 +60,7 @@ final class AdmissionControl {
     private final PeerProgress progress;
     private final Submitter submitter;
     private final Counters counters;
+    private final CatchUpHeadroom headroom;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private volatile int window = MAX_WINDOW;
 
@@ -64,6 +71,7 @@ final class AdmissionControl {
     private long minApplyDelayNanos = Long.MAX_VALUE;
     private long minLatencyNanos = Long.MAX_VALUE;
 
+    private int minWindow = MIN_WINDOW;
     private int completedCount;
     private long localDelayNanos;
     private long lastOpenWindowNanos;
@@ -86,6 +94,7 @@ final class AdmissionControl {
         this.submitter = submitter;
         this.counters = counters;
         this.intervalStartNanos = scheduler.getNanoTime();
+        this.headroom = new CatchUpHeadroom(counters, TARGET_DELAY_NANOS, intervalStartNanos);
         this.lastCongestionNanos = intervalStartNanos - RECOVERY_NANOS;
     }
 
@@ -136,8 +145,10 @@ final class AdmissionControl {
             localDelayNanos = Math.max(minApplyDelayNanos, pressureDelayNanos);
             progress.setLocalDelay(localDelayNanos, nowNanos);
         }
+        long majorityDelayNanos = progress.getMajorityDelayNanos(nowNanos);
+        headroom.tick(majorityDelayNanos, nowNanos);
         if (completedCount > 0) {
-            adjustWindow(nowNanos);
+            adjustWindow(majorityDelayNanos, nowNanos);
         }
         long refusalCount = counters.overloadRefusals.sum();
         if (refusalCount != lastRefusalCount) {
@@ -145,6 +156,7 @@ final class AdmissionControl {
             lastCongestionNanos = nowNanos;
         } else if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
             window = MAX_WINDOW;
+            minWindow = MIN_WINDOW;
         }
         intervalStartNanos = nowNanos;
         minApplyDelayNanos = Long.MAX_VALUE;
@@ -154,9 +166,11 @@ final class AdmissionControl {
     }
 
     /** Minimums over the interval tell a standing queue from a burst, such as the one after a pause. */
-    private void adjustWindow(long nowNanos) {
+    private void adjustWindow(long majorityDelayNanos, long nowNanos) {
         double latencyNanos = (double) minLatencyNanos;
-        double applyDelayNanos = (double) Math.max(localDelayNanos, progress.getMajorityDelayNanos(nowNanos));
+        double applyDelayNanos = Math.max(
+                (double) Math.max(localDelayNanos, majorityDelayNanos),
+                headroom.limitDelayNanos(progress.getSlowestDelayNanos(nowNanos), nowNanos));
         baseLatencyNanos = Math.min(latencyNanos, baseLatencyNanos + BASE_LATENCY_DRIFT_NANOS);
         if (window > MIN_WINDOW || applyDelayNanos > TARGET_DELAY_NANOS) {
             lastOpenWindowNanos = nowNanos;
@@ -174,8 +188,13 @@ final class AdmissionControl {
         if (nowNanos - lastCongestionNanos < RECOVERY_NANOS) {
             double allowedNanos =
                     Math.max(latencyNanos - delayNanos + TARGET_DELAY_NANOS, latencyNanos * MIN_WINDOW_FACTOR);
-            window = Math.clamp(
-                    WINDOW_INCREMENT + (long) (getCompletionsPerNano() * allowedNanos), MIN_WINDOW, MAX_WINDOW);
+            double rateWindow = getCompletionsPerNano() * allowedNanos;
+            if (majorityDelayNanos > SEVERE_DELAY_NANOS) {
+                minWindow = MIN_SEVERE_WINDOW;
+            } else if (majorityDelayNanos < TARGET_DELAY_NANOS) {
+                minWindow = Math.min(MIN_WINDOW, minWindow + 1);
+            }
+            window = Math.clamp(Math.min(WINDOW_INCREMENT, minWindow) + (long) rateWindow, minWindow, MAX_WINDOW);
         }
     }
 

@@ -4,6 +4,8 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.Store;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -26,6 +28,15 @@ final class PeerProgress {
     private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(Configuration.MAX_SITE_ID + 1);
     private final long[] delayNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
     private final long[] reportNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    /** By site: the seqno in its last report, which is lower than its highest after a restart. */
+    private final long[] reportedSeqnoBySite = new long[Configuration.MAX_SITE_ID + 1];
+
+    /** By site: when that seqno last changed. */
+    private final long[] advanceNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+
+    /** This site's applied seqno at each of its last reports, oldest first. */
+    private final ArrayDeque<Long> reportedSeqnos = new ArrayDeque<>();
+
     private long nextReportNanos;
 
     PeerProgress(int siteId, Store store, Cluster cluster, Scheduler scheduler) {
@@ -33,6 +44,8 @@ final class PeerProgress {
         this.store = store;
         this.cluster = cluster;
         this.nextReportNanos = scheduler.getNanoTime();
+        Arrays.fill(reportNanosBySite, nextReportNanos - MAX_REPORT_AGE_NANOS);
+        Arrays.fill(advanceNanosBySite, nextReportNanos - MAX_REPORT_AGE_NANOS);
     }
 
     /** Returns the highest seqno that the site has reported as applied, or 0. Thread-safe. */
@@ -62,6 +75,20 @@ final class PeerProgress {
                 .orElse(0);
     }
 
+    /**
+     * Returns the delay of the slowest site that is making progress. One whose log lags has no queue to report, and counts
+     * as late by {@link #MAX_REPORT_AGE_NANOS}.
+     */
+    long getSlowestDelayNanos(long nowNanos) {
+        long oldSeqno = reportedSeqnos.isEmpty() ? 0 : reportedSeqnos.element();
+        return cluster.getSites().stream()
+                .filter(site -> site.id() != siteId && nowNanos - advanceNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
+                .mapToLong(site ->
+                        reportedSeqnoBySite[site.id()] < oldSeqno ? MAX_REPORT_AGE_NANOS : delayNanosBySite[site.id()])
+                .max()
+                .orElse(0);
+    }
+
     void sendReport(int peerSiteId) {
         ByteWriter message = new ByteWriter(MESSAGE_BYTES).writeByte(FORMAT_VERSION);
         message.writeLong(store.getPublishedSeqno()).writeLong(delayNanosBySite[siteId]);
@@ -72,7 +99,12 @@ final class PeerProgress {
     void handleReport(int peerSiteId, byte[] message, long nowNanos) {
         if (message.length == MESSAGE_BYTES && message[0] == FORMAT_VERSION) {
             ByteReader in = new ByteReader(message, 1, MESSAGE_BYTES - 1);
-            recordAppliedSeqno(peerSiteId, in.readLong());
+            long seqno = in.readLong();
+            if (seqno != reportedSeqnoBySite[peerSiteId]) {
+                reportedSeqnoBySite[peerSiteId] = seqno;
+                advanceNanosBySite[peerSiteId] = nowNanos;
+            }
+            recordAppliedSeqno(peerSiteId, seqno);
             delayNanosBySite[peerSiteId] = in.readLong();
             reportNanosBySite[peerSiteId] = nowNanos;
         }
@@ -81,6 +113,10 @@ final class PeerProgress {
     void tick(long nowNanos) {
         if (nowNanos - nextReportNanos >= 0) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            reportedSeqnos.add(store.getPublishedSeqno());
+            if (reportedSeqnos.size() > MAX_REPORT_AGE_NANOS / REPORT_INTERVAL_NANOS) {
+                reportedSeqnos.remove();
+            }
             for (Cluster.Site peer : cluster.getSites()) {
                 if (peer.id() != siteId) {
                     sendReport(peer.id());

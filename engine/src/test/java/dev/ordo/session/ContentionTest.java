@@ -161,6 +161,49 @@ class ContentionTest {
     }
 
     @Test
+    void letsARestartedSiteCatchUpDuringOverload() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 500_000);
+        offerUpdates(2, Duration.ofSeconds(1));
+        long seqno = cluster.getSite(3).engine.getAppliedSeqno();
+        offerUpdates(2, Duration.ofSeconds(2));
+        cluster.getSite(3).restartAt(seqno);
+
+        Results results = offerUpdates(2, Duration.ofSeconds(12));
+
+        assertThat(cluster.getSite(3).engine.isCurrent()).isTrue();
+        assertThat(IntStream.of(results.commitCounts).sum()).isGreaterThan(2000 * 12 * 3 / 4);
+    }
+
+    @Test
+    void givesASlightlySlowerSiteItsShareDuringOverload() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = site.id == 3 ? 550_000 : 500_000);
+        offerUpdates(2, Duration.ofSeconds(6));
+
+        Results results = offerUpdates(2, Duration.ofSeconds(12));
+
+        int totalCount = IntStream.of(results.commitCounts).sum();
+        assertThat(cluster.getSite(3).engine.getStatistics().cutOffRefusalCount())
+                .isZero();
+        assertThat(results.commitCounts[2]).isGreaterThan(totalCount / 6);
+        assertThat(totalCount).isGreaterThan(2000 * 12 * 85 / 100);
+    }
+
+    @Test
+    void keepsLeasesWhenTransactionsAreExpensiveToApply() {
+        offerUpdates(1, Duration.ofMillis(200));
+        for (long applyMillis = 1; applyMillis <= 10; applyMillis++) {
+            long applyNanos = Duration.ofMillis(applyMillis).toNanos();
+            cluster.getSites().forEach(site -> site.applyNanosPerMessage = applyNanos);
+            offerUpdates(1, Duration.ofSeconds(1));
+        }
+
+        Results results = offerUpdates(1, Duration.ofSeconds(5));
+
+        assertThat(results.maxLatencyNanos[0]).isLessThan(Duration.ofSeconds(1).toNanos());
+        assertThat(IntStream.of(results.commitCounts).sum()).isGreaterThan(75 * 5);
+    }
+
+    @Test
     void refusesNothingAfterAPause() {
         cluster.getSites().forEach(site -> site.applyNanosPerMessage = 200_000);
         offerUpdates(1, Duration.ofSeconds(1));

@@ -23,6 +23,8 @@ final class SimulatedNetwork {
     double retransmissionProbability;
 
     long jitterNanos;
+    /** The bandwidth of each link for all channels but the control channel, with an unbounded queue; 0 for no limit. */
+    long dataBytesPerSecond;
 
     private final EventLoop loop;
     private final long[][] delayNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
@@ -118,13 +120,16 @@ final class SimulatedNetwork {
         long baseNanos = delayNanos[sourceId][destinationId];
         Impairment impairment = findImpairment(sourceId, destinationId);
         if (impairment != null) {
-            long queueNanos = Math.max(0, queueEndNanos[sourceId][destinationId] - loop.getNowNanos())
-                    + frame.length * EventLoop.SECOND / impairment.bytesPerSecond();
+            long queueNanos = computeQueueNanos(sourceId, destinationId, frame, impairment.bytesPerSecond());
             if (queueNanos > MAX_QUEUE_NANOS) {
                 return;
             }
             queueEndNanos[sourceId][destinationId] = loop.getNowNanos() + queueNanos;
             baseNanos += queueNanos + impairment.extraDelayNanos();
+        } else if (dataBytesPerSecond != 0 && channel != Channel.CONTROL) {
+            long queueNanos = computeQueueNanos(sourceId, destinationId, frame, dataBytesPerSecond);
+            queueEndNanos[sourceId][destinationId] = loop.getNowNanos() + queueNanos;
+            baseNanos += queueNanos;
         }
         if (loop.drawChance(duplicationProbability)) {
             loop.schedule(baseNanos + drawHoldBackNanos(), arrival);
@@ -140,6 +145,11 @@ final class SimulatedNetwork {
         long[] arrivals = lastArrivalNanos[sourceId][destinationId];
         arrivals[channel.ordinal()] = Math.max(arrivals[channel.ordinal()], loop.getNowNanos() + transitNanos);
         loop.schedule(arrivals[channel.ordinal()] - loop.getNowNanos(), arrival);
+    }
+
+    private long computeQueueNanos(int sourceId, int destinationId, byte[] frame, long bytesPerSecond) {
+        return Math.max(0, queueEndNanos[sourceId][destinationId] - loop.getNowNanos())
+                + frame.length * EventLoop.SECOND / bytesPerSecond;
     }
 
     private Impairment findImpairment(int firstId, int secondId) {

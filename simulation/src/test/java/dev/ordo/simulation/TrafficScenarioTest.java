@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.Channel;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How often a busy site transmits to each peer, and what a lost frame costs. */
 class TrafficScenarioTest {
@@ -28,6 +30,22 @@ class TrafficScenarioTest {
         };
         // Site 8 commits in 124 ms, and the sequencer's nearest peer is a round trip of 44 ms away.
         assertThat(scenario.measureWorstLatencyMillis(fault, SECOND, 8)).isBetween(160L, 185L);
+    }
+
+    /** The load is 70% of the links' bandwidth, which falls to half of the load for one second. */
+    @ParameterizedTest
+    @CsvSource({"3, 2000", "9, 2000", "3, 20000", "9, 20000"})
+    void drainsQueuesAfterCongestion(int siteCount, int maxPayloadBytes) {
+        long loadBytesPerSecond = 140_000;
+        long intervalNanos = maxPayloadBytes / 2 * SECOND / loadBytesPerSecond;
+        Scenario scenario =
+                new Scenario(1, ClusterOptions.createDefault(siteCount), intervalNanos, maxPayloadBytes).startSites();
+        scenario.network.dataBytesPerSecond = loadBytesPerSecond / 2;
+        scenario.loop.runFor(SECOND);
+        scenario.network.dataBytesPerSecond = loadBytesPerSecond * 10 / 7;
+        scenario.loop.runFor(6 * SECOND);
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, 2 * SECOND, scenario.getRunningSiteIds()))
+                .isLessThan(1000);
     }
 
     private static long countTransmissionsInSecond(Scenario scenario, int sourceId, int destinationId) {
