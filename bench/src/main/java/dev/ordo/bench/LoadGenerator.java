@@ -81,7 +81,8 @@ public final class LoadGenerator {
 
     private void waitForAnswers(Run run) throws InterruptedException {
         long deadlineNanos = run.getElapsedNanos() + Worker.DEADLINE_NANOS;
-        while (run.getElapsedNanos() < deadlineNanos && workerThreads.stream().anyMatch(Thread::isAlive)) {
+        while (run.getElapsedNanos() < deadlineNanos
+                && !loopByPool.keySet().stream().allMatch(WorkerPool::isFinished)) {
             if (abortRequest.getCount() == 0) {
                 deadlineNanos = Math.min(deadlineNanos, run.getElapsedNanos() + ABORT_TIMEOUT.toNanos());
             }

@@ -44,18 +44,19 @@ final class Worker implements Runnable {
         this.reads = new ReadRequests(run, client);
     }
 
-    /** Ends with the pool's arrivals, or when the thread is interrupted. */
+    /** Ends only when the thread is interrupted, because closing connections earlier would delay the last answers. */
     @Override
     public void run() {
         openConnection();
         run.connectingWorkerCount.decrementAndGet();
         run.waitForDataSet();
-        while (!pool.isFinished() && !Thread.currentThread().isInterrupted()) {
+        while (!Thread.currentThread().isInterrupted()) {
             if (connection.isOpen()) {
                 long arrivalNanos = pool.takeArrival();
                 if (arrivalNanos != ArrivalSchedule.END) {
                     RequestType type = pool.drawType();
                     process(type.isUpdate() ? updates.createRequest(type) : reads.createRequest(type), arrivalNanos);
+                    pool.completeRequest();
                 }
             } else {
                 openConnection();

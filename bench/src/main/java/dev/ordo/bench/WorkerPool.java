@@ -13,11 +13,6 @@ final class WorkerPool implements EventLoop.Timer {
     private static final class IdleWorker {
         final Thread thread = Thread.currentThread();
         long arrivalNanos = NO_ARRIVAL;
-
-        void resume(long nanos) {
-            arrivalNanos = nanos;
-            LockSupport.unpark(thread);
-        }
     }
 
     final SiteClient client;
@@ -28,6 +23,8 @@ final class WorkerPool implements EventLoop.Timer {
     private final Deque<IdleWorker> idleWorkers = new ArrayDeque<>();
     private final Queue<Long> queuedArrivalNanos = new ArrayDeque<>();
     private long nextArrivalNanos;
+    private int activeRequestCount;
+    private volatile boolean isFinished;
 
     WorkerPool(Run run, SiteClient client, Connector connector, ArrivalSchedule schedule, RequestStream stream) {
         this.run = run;
@@ -50,15 +47,14 @@ final class WorkerPool implements EventLoop.Timer {
         if (run.isBeforeEnd(nextArrivalNanos)) {
             return nextArrivalNanos - nowNanos;
         }
-        while (!idleWorkers.isEmpty()) {
-            idleWorkers.remove().resume(ArrivalSchedule.END);
-        }
+        isFinished = queuedArrivalNanos.isEmpty() && activeRequestCount == 0;
         return Long.MAX_VALUE;
     }
 
-    /** Waits for an arrival, and returns its time. Returns {@link ArrivalSchedule#END} if there will be none. */
+    /** Waits for an arrival, and returns its time. Returns {@link ArrivalSchedule#END} if the thread is interrupted. */
     long takeArrival() {
         if (!queuedArrivalNanos.isEmpty()) {
+            activeRequestCount++;
             return queuedArrivalNanos.remove();
         }
         var worker = new IdleWorker();
@@ -77,8 +73,14 @@ final class WorkerPool implements EventLoop.Timer {
         return stream.mix().apply(ThreadLocalRandom.current());
     }
 
+    /** Ends the request of an arrival that {@link #takeArrival} returned. */
+    void completeRequest() {
+        activeRequestCount--;
+    }
+
+    /** Whether every arrival has its outcome. Any thread may call it. */
     boolean isFinished() {
-        return !run.isBeforeEnd(nextArrivalNanos) && queuedArrivalNanos.isEmpty();
+        return isFinished;
     }
 
     /** Counts the queued arrivals before {@code nanos} as failed. Once the loop has stopped, any thread may call it. */
@@ -95,7 +97,9 @@ final class WorkerPool implements EventLoop.Timer {
         }
         IdleWorker worker = stream.isLifo() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
         if (worker != null) {
-            worker.resume(arrivalNanos);
+            activeRequestCount++;
+            worker.arrivalNanos = arrivalNanos;
+            LockSupport.unpark(worker.thread);
             return;
         }
         queuedArrivalNanos.add(arrivalNanos);
