@@ -7,18 +7,22 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the gaps of a {@link RangeCache} from RocksDB, in a limited share of the write-behind thread's time: those that
- * readers met, and after them, if the store is small, all others in key order.
+ * Fills the gaps of a {@link RangeCache} from RocksDB, in a limited share of the write-behind thread's time. Of a small
+ * store it loads the gaps that readers met, and then all others in key order. Of a large one it loads only around keys
+ * that were missed twice, since a range that is read once does not repay its load.
  */
 final class RangeLoader {
-    /** While the cache has spare room, a load reads this many pages in each direction instead of one. */
+    /** A store is small if the cache is at least this many times the size of its compressed files. */
+    private static final int SMALL_STORE_SIZE_RATIO = 2;
+    /** While the store is small and the cache has spare room, a load reads this many pages each way instead of one. */
     private static final int READAHEAD_PAGE_COUNT = 8;
-    /** A store is preloaded if the cache is at least this many times the size of its compressed files. */
-    private static final int PRELOAD_SIZE_RATIO = 4;
 
-    /** Loads take at most one part in this many of the time while they fill the cache. */
-    private static final int FILLING_COST = 2;
-    /** The same once they evict pages, which gains nothing if reads are uniform over more data than the cache holds. */
+    private static final int MISS_TAG_COUNT = 1 << 18;
+
+    /** Loads take at most one part in this many of the time while they fill the cache from a small store. */
+    private static final int SMALL_STORE_COST = 2;
+
+    private static final int LARGE_STORE_COST = 8;
     private static final int EVICTING_COST = 32;
 
     private static final long MAX_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -33,18 +37,21 @@ final class RangeLoader {
 
     private final RangeCache cache;
     private final RangeCacheUpdater updater;
-    private final boolean isEnabled;
+    private final long cacheBytes;
+    /** A tag of the key that last missed in each slot. */
+    private final short[] missTags = new short[MISS_TAG_COUNT];
+
+    private boolean isStoreSmall;
 
     /** The key at which preloading continues, or null. */
-    private byte @Nullable [] preloadKey;
+    private byte @Nullable [] preloadKey = new byte[0];
     /** Loads have used their share of the time up to this instant. */
     private long budgetNanos = System.nanoTime();
 
-    RangeLoader(RangeCache cache, RangeCacheUpdater updater, long cacheBytes, long tableFileBytes) {
+    RangeLoader(RangeCache cache, RangeCacheUpdater updater, long cacheBytes) {
         this.cache = cache;
         this.updater = updater;
-        this.isEnabled = cacheBytes >= Page.SIZE_BYTES;
-        this.preloadKey = tableFileBytes <= cacheBytes / PRELOAD_SIZE_RATIO ? new byte[0] : null;
+        this.cacheBytes = cacheBytes;
     }
 
     /**
@@ -52,16 +59,22 @@ final class RangeLoader {
      *
      * @param base the snapshot of exactly the generations that the cache reflects
      */
-    void loadRanges(BaseSnapshot base, BooleanSupplier shouldStop) {
+    void loadRanges(BaseSnapshot base, long tableFileBytes, BooleanSupplier shouldStop) {
+        if (cacheBytes < Page.SIZE_BYTES) {
+            return;
+        }
+        isStoreSmall = tableFileBytes <= cacheBytes / SMALL_STORE_SIZE_RATIO;
         long firstNanos = System.nanoTime();
         budgetNanos = Math.max(budgetNanos, firstNanos - MAX_BUDGET_NANOS);
-        for (long startNanos = firstNanos; isEnabled && budgetNanos < firstNanos && !shouldStop.getAsBoolean(); ) {
+        for (long startNanos = firstNanos; budgetNanos < firstNanos && !shouldStop.getAsBoolean(); ) {
             RangeCache.LoadRequest request = cache.pollLoadRequest();
-            int cost = FILLING_COST;
+            int cost = isStoreSmall ? SMALL_STORE_COST : LARGE_STORE_COST;
             if (request != null) {
-                cost = loadAround(request, base) ? FILLING_COST : EVICTING_COST;
+                if ((isStoreSmall || recordMiss(request.key())) && !loadAround(request, base)) {
+                    cost = EVICTING_COST;
+                }
             } else if (preloadKey != null) {
-                preloadKey = updater.hasSpareRoom() ? preloadFrom(preloadKey, base) : null;
+                preloadKey = mayReadAhead() ? preloadFrom(preloadKey, base) : null;
             } else {
                 return;
             }
@@ -69,6 +82,20 @@ final class RangeLoader {
             budgetNanos += (endNanos - startNanos) * cost;
             startNanos = endNanos;
         }
+    }
+
+    private boolean mayReadAhead() {
+        return isStoreSmall && updater.hasSpareRoom();
+    }
+
+    /** Returns whether {@code key} also caused its slot's previous miss. */
+    private boolean recordMiss(byte[] key) {
+        long hash = Keys.computeHash(key);
+        int slot = (int) hash & (MISS_TAG_COUNT - 1);
+        short tag = (short) (hash >>> Integer.SIZE | 1);
+        boolean isRepeated = missTags[slot] == tag;
+        missTags[slot] = tag;
+        return isRepeated;
     }
 
     /** Returns false if the load evicted pages or met a large row, so that further ones are of doubtful use. */
@@ -113,7 +140,7 @@ final class RangeLoader {
     /** Reads one load's worth of rows from one end of {@code [from, to)}. */
     private LoadedRows readRows(BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse) {
         List<Page.Row> rows = new ArrayList<>();
-        int remainingBytes = RangeCacheUpdater.PLANNED_BYTES * (updater.hasSpareRoom() ? READAHEAD_PAGE_COUNT : 1);
+        int remainingBytes = RangeCacheUpdater.PLANNED_BYTES * (mayReadAhead() ? READAHEAD_PAGE_COUNT : 1);
         try (RocksCursor cursor = new RocksCursor(base, from, to, reverse, ReadMode.BLOCKING, false)) {
             while (cursor.next()) {
                 Page.Row row = new Page.Row(cursor.getKey(), cursor.getRow());

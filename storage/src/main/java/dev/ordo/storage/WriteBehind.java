@@ -42,11 +42,7 @@ final class WriteBehind implements Runnable {
     WriteBehind(BaseSnapshot.Context context, StoreOptions options, LayerReclaimer reclaimer, long initialSeqno) {
         this.context = context;
         this.rangeCacheUpdater = new RangeCacheUpdater(context.rangeCache(), options.rangeCacheBytes());
-        this.rangeLoader = new RangeLoader(
-                context.rangeCache(),
-                rangeCacheUpdater,
-                options.rangeCacheBytes(),
-                context.database().readTableFileBytes());
+        this.rangeLoader = new RangeLoader(context.rangeCache(), rangeCacheUpdater, options.rangeCacheBytes());
         this.options = options;
         this.reclaimer = reclaimer;
         this.durableLogSeqno = new AtomicLong(initialSeqno);
@@ -129,7 +125,10 @@ final class WriteBehind implements Runnable {
         try {
             while (!stopping) {
                 writeUnlessDiskFull();
-                rangeLoader.loadRanges(latestBase, () -> stopping || (isWriting() && diskFullMessage == null));
+                rangeLoader.loadRanges(
+                        latestBase,
+                        context.database().readTableFileBytes(),
+                        () -> stopping || (isWriting() && diskFullMessage == null));
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();

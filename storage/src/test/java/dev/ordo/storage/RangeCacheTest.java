@@ -99,6 +99,19 @@ class RangeCacheTest {
     }
 
     @Test
+    void loadsFromALargeStoreOnlyAroundKeysThatAreMissedTwice() {
+        try (RocksStore store = openStore(0)) {
+            putRows(store, 0, 200_000, 0);
+        }
+        try (RocksStore store = openStore(20)) {
+            assertThat(countRocksGets(store, 500)).isEqualTo(500);
+            await().during(Duration.ofMillis(300))
+                    .until(() -> store.getStatistics().rangeCacheBytes() == 0);
+            await().until(() -> countRocksGets(store, 500) == 0);
+        }
+    }
+
+    @Test
     void staysWithinItsLimitAndKeepsTheRangesThatAreRead() {
         try (RocksStore store = openStore(20)) {
             putRows(store, 0, 200, 100);
