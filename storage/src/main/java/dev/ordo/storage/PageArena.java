@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The native memory of the range cache's pages, and the CLOCK order in which they
- * are evicted. Used by one thread.
+ * are evicted. Used by one thread at a time.
  */
 final class PageArena implements AutoCloseable {
     /**

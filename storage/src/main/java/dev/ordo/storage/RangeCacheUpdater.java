@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes all changes to a {@link RangeCache}, on the write-behind thread: it applies generations, adds loaded ranges,
+ * Makes all changes to a {@link RangeCache}, for one thread at a time: it applies generations, adds loaded ranges,
  * and splits, merges and evicts pages. A row that is too large for a page is a gap between two pages.
  */
 final class RangeCacheUpdater implements AutoCloseable {

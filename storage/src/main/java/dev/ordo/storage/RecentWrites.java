@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An upper bound on each key's last write, in constant memory: one seqno per hash bucket, and the latest range
- * deletions. The writer records range deletions at once. The write-behind thread records the other writes, so a reader
+ * deletions. The writer records range deletions at once. Write-behind records the other writes, so a reader
  * sees at least those up to its base snapshot.
  */
 final class RecentWrites {

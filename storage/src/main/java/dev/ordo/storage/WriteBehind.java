@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +28,8 @@ final class WriteBehind implements Runnable {
     private final StoreOptions options;
     private final LayerReclaimer reclaimer;
     private final Thread thread;
+    private final ExecutorService cacheExecutor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("ordo-cache-update").daemon().factory());
     private final Queue<Generation> sealed = new ConcurrentLinkedQueue<>();
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong durableLogSeqno;
@@ -126,9 +130,7 @@ final class WriteBehind implements Runnable {
             while (!stopping) {
                 writeUnlessDiskFull();
                 rangeLoader.loadRanges(
-                        latestBase,
-                        context.database().readTableFileBytes(),
-                        () -> stopping || (isWriting() && diskFullMessage == null));
+                        latestBase, context.database().readTableFileBytes(), () -> stopping || isWriting());
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();
@@ -138,6 +140,7 @@ final class WriteBehind implements Runnable {
             failure = e;
             LOG.error("The store has failed", e);
         }
+        cacheExecutor.shutdown();
         finalFlush.complete(true);
         while (!stopping) {
             LockSupport.parkNanos(IDLE_NANOS);
@@ -171,8 +174,7 @@ final class WriteBehind implements Runnable {
     private void writeDurableGenerations() {
         for (Generation generation;
                 (generation = sealed.peek()) != null && generation.getLastSeqno() <= durableLogSeqno.get(); ) {
-            context.database().write(generation);
-            updateCaches(generation);
+            writeGeneration(generation);
             BaseSnapshot base = new BaseSnapshot(context, generation.getLastSeqno());
             reclaimer.addBase(base);
             latestBase = base;
@@ -181,6 +183,19 @@ final class WriteBehind implements Runnable {
             if (!sealed.isEmpty()) {
                 maintain();
             }
+        }
+    }
+
+    /**
+     * Writes to RocksDB and to the caches in parallel. After a failed write the caches are ahead of the latest base,
+     * which readers tolerate. No range is loaded until the generation is written again.
+     */
+    private void writeGeneration(Generation generation) {
+        CompletableFuture<Void> cacheUpdate = CompletableFuture.runAsync(() -> updateCaches(generation), cacheExecutor);
+        try {
+            context.database().write(generation);
+        } finally {
+            cacheUpdate.join();
         }
     }
 
