@@ -7,7 +7,6 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +61,7 @@ final class Attachments {
     /** The replicated attachments of one client. */
     private static final class AttachedSites {
         /** A bit for each site. */
-        long sites;
+        volatile long sites;
 
         /** The seqno of its attach at this site. */
         long localAttachSeqno;
@@ -105,7 +104,7 @@ final class Attachments {
     private final Submitter submitter;
     private final Counters counters;
     private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
-    private final Map<String, AttachedSites> attachedSitesByClient = new HashMap<>();
+    private final Map<String, AttachedSites> attachedSitesByClient = new ConcurrentHashMap<>();
 
     private final List<PeerLease> leasesBySite = new ArrayList<>();
 
@@ -217,6 +216,12 @@ final class Attachments {
         if (mayPassDeadline) {
             scheduler.schedule(() -> wait.finish(false), Math.max(0, deadlineNanos - wait.startNanos));
         }
+    }
+
+    /** Returns whether the client's commits wait for another site. Thread-safe. */
+    boolean isAttachedElsewhere(LocalClient client) {
+        AttachedSites attached = attachedSitesByClient.get(client.identity);
+        return attached != null && (attached.sites & ~(1L << siteId)) != 0;
     }
 
     /** Reports this site's progress at once to those of originSites, a bit set, whose commits may wait for this site. */

@@ -138,8 +138,18 @@ final class Committer {
             }
             submitNanos = site.scheduler.getNanoTime();
             long timeoutNanos = Math.max(Submitter.MIN_TIMEOUT_NANOS, deadlineNanos - submitNanos);
-            Futures.whenDone(
-                    site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos), this::handleDelivery);
+            Futures.whenDone(submitCommit(timeoutNanos), this::handleDelivery);
+        }
+
+        private CompletableFuture<Submitter.Delivery> submitCommit(long timeoutNanos) {
+            CompletableFuture<Submitter.Delivery> delivery =
+                    site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos);
+            // A client that attaches elsewhere after this point waits for that site's periodic report instead.
+            if (site.attachments.isAttachedElsewhere(client)
+                    && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION) {
+                site.submitter.send(new Message.RequestProgress());
+            }
+            return delivery;
         }
 
         private void sendChunks() {
@@ -152,7 +162,7 @@ final class Committer {
                     return;
                 }
                 deadlineNanos = site.scheduler.getNanoTime() + timeoutNanos;
-                Futures.whenDone(site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos), delivery -> {
+                Futures.whenDone(submitCommit(timeoutNanos), delivery -> {
                     if (!(delivery instanceof Submitter.Applied)) {
                         discardChunks(groupId);
                     }

@@ -232,13 +232,16 @@ public final class Engine implements AutoCloseable {
     private void handlePublished(List<DecodedEntry> entries, long queueDelayNanos) {
         long nowNanos = site.scheduler.getNanoTime();
         long originSites = 0;
+        boolean reportsEveryEntry = site.stateMachine.getClusterVersion() < Message.RequestProgress.MIN_CLUSTER_VERSION;
         for (DecodedEntry entry : entries) {
             List<Message> messages = entry.getMessages();
             for (int index = 0; index < messages.size(); index++) {
                 handlePublishedMessage(entry, messages.get(index), entry.getOutcome(index), nowNanos);
+                if (reportsEveryEntry || messages.get(index) instanceof Message.RequestProgress) {
+                    originSites |= 1L << entry.getOriginSiteId();
+                }
             }
             if (isRemote(entry)) {
-                originSites |= 1L << entry.getOriginSiteId();
                 discardEntry(entry);
             } else {
                 site.submitter.handlePublished(entry);

@@ -60,6 +60,12 @@ public sealed interface Message {
     /** Has no effect on the state. It asks the other sites to let the origin write the contended row at key next. */
     record RequestTurn(byte[] key) implements Message {}
 
+    /** Has no effect on the state. The other sites tell the origin as soon as they have applied it. */
+    record RequestProgress() implements Message {
+        /** Below this cluster version, sites do so for every entry. */
+        public static final int MIN_CLUSTER_VERSION = 2;
+    }
+
     /** Announces that the client reads at the origin. */
     record Attach(String clientIdentity) implements Message {}
 

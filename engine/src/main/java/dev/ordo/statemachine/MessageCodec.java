@@ -36,6 +36,7 @@ public final class MessageCodec {
     private static final int CHANGE_LOCK = 13;
     private static final int COMMAND = 14;
     private static final int REQUEST_TURN = 15;
+    private static final int REQUEST_PROGRESS = 16;
 
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
@@ -99,6 +100,7 @@ public final class MessageCodec {
             case Message.DiscardChunks discard -> out.writeByte(DISCARD_CHUNKS).writeLong(discard.groupId());
             case Message.Lease lease -> encodeLease(lease, out.writeByte(LEASE));
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
+            case Message.RequestProgress _ -> out.writeByte(REQUEST_PROGRESS);
             case Message.Barrier _ -> out.writeByte(BARRIER);
             case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
             case Message.Detach detach ->
@@ -132,6 +134,7 @@ public final class MessageCodec {
             case DISCARD_CHUNKS -> new Message.DiscardChunks(in.readLong());
             case LEASE -> decodeLease(in);
             case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
+            case REQUEST_PROGRESS -> new Message.RequestProgress();
             case BARRIER -> new Message.Barrier();
             case ATTACH -> new Message.Attach(in.readString());
             case DETACH -> new Message.Detach(in.readString(), in.readVarLong());

@@ -203,7 +203,11 @@ public final class StateMachine {
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
             case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();
-            case Message.Commit _, Message.Barrier _, Message.RequestTurn _, Message.Command _ -> {}
+            case Message.Commit _,
+                    Message.Barrier _,
+                    Message.RequestTurn _,
+                    Message.RequestProgress _,
+                    Message.Command _ -> {}
         }
         return Outcome.Applied.INSTANCE;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.statemachine.Message;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,24 @@ class ClientGuaranteesTest {
 
         assertThat(measure(() -> assertThat(writerElsewhere.run(READ)).containsExactly("1")))
                 .isZero();
+    }
+
+    @Test
+    void reportsProgressAtOnceOnlyForCommitsThatWaitForIt() {
+        TestClient monitor = cluster.connect(1, "monitor");
+        monitor.run(READ);
+        cluster.connect(2, "monitor").run(READ);
+        cluster.runFor(Duration.ofSeconds(1));
+        long startCount = cluster.getSite(2).sentPeerMessageCount;
+        cluster.runFor(Duration.ofSeconds(3));
+        long periodicCount = cluster.getSite(2).sentPeerMessageCount - startCount;
+
+        Duration duration = measure(() -> IntStream.range(0, 20).forEach(_ -> writer.run(INCREMENT)));
+        cluster.runFor(Duration.ofSeconds(3).minus(duration));
+        assertThat(cluster.getSite(2).sentPeerMessageCount - startCount).isEqualTo(2 * periodicCount);
+        for (int round = 0; round < 20; round++) {
+            assertThat(measure(() -> monitor.run(INCREMENT)).toNanos()).isLessThan(5 * VirtualCluster.LINK_DELAY_NANOS);
+        }
     }
 
     @Test

@@ -162,6 +162,7 @@ final class VirtualCluster {
 
         long wallClockOffsetMicros;
         long divergedSeqno;
+        long sentPeerMessageCount;
 
         private final ArrayDeque<byte[]> blockedPayloads = new ArrayDeque<>();
         private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
@@ -276,6 +277,7 @@ final class VirtualCluster {
 
         @Override
         public void sendToPeer(int siteId, byte[] message) {
+            sentPeerMessageCount++;
             if (!isOutboundBlocked && !getSite(siteId).isInboundBlocked && !getSite(siteId).dropsPeerMessages) {
                 VirtualCluster.this.schedule(
                         LINK_DELAY_NANOS, () -> getSite(siteId).engine.handlePeerMessage(id, message));

@@ -37,6 +37,7 @@ class MessageCodecTest {
                 new Message.Lease(1_800_000_000_000L, 1, 5, -6, true, false, 0),
                 new Message.Lease(0, 1, 0, 0, false, true, 123_456_789),
                 new Message.Barrier(),
+                new Message.RequestProgress(),
                 new Message.RequestTurn(KEY),
                 new Message.Attach("zoë"),
                 new Message.Detach("zoë", 8),
