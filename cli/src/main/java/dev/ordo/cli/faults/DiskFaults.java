@@ -98,11 +98,17 @@ final class DiskFaults {
     }
 
     static void fillDisk(FaultInjector faults) throws IOException, InterruptedException, SQLException {
+        int site = fillDiskUntilReported(faults);
+        Thread.sleep(faults.chooseDuration(3000, 5000));
+        new SiteDisk(faults.cluster, site).freeSpace();
+    }
+
+    /** Returns the site whose disk is now full. */
+    static int fillDiskUntilReported(FaultInjector faults) throws IOException, InterruptedException, SQLException {
         int site = chooseTargetSite(faults);
-        var disk = new SiteDisk(faults.cluster, site);
         faults.expectOutage(Set.of(site));
         faults.log("fill the disk of " + site);
-        disk.fill();
+        new SiteDisk(faults.cluster, site).fill();
         try (var filler = new FillerWriter(faults.cluster, faults.chooseSite(Set.of(site)))) {
             // The log allocates its segments ahead, so the site notices only after more writes.
             faults.waitUntil("the status names site " + site, () -> {
@@ -110,8 +116,7 @@ final class DiskFaults {
                 return isReportedAsFailed(faults, site);
             });
         }
-        Thread.sleep(faults.chooseDuration(3000, 5000));
-        disk.freeSpace();
+        return site;
     }
 
     static void stallDisk(FaultInjector faults) throws IOException, InterruptedException {

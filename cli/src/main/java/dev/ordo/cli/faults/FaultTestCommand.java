@@ -64,7 +64,8 @@ public final class FaultTestCommand implements Callable<Integer> {
 
     @Option(
             names = "--disk-images",
-            description = "Mounts an ext4 image for each site, for full-disk and stalled-disk. Needs root.")
+            description =
+                    "Mounts an ext4 image for each site, for the scenarios with a full or stalled disk. Needs root.")
     boolean usesDiskImages;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for all sites.")
@@ -121,7 +122,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                     "--sites must be at least 3, --in-flight positive and --random not negative");
         }
         if (!usesDiskImages && scenarios.stream().anyMatch(Scenario::needsDiskImages)) {
-            throw new IllegalArgumentException("full-disk and stalled-disk need --disk-images");
+            throw new IllegalArgumentException("the scenarios with a full or stalled disk need --disk-images");
         }
         List<Scenario> candidates = !scenarios.isEmpty()
                 ? scenarios

@@ -44,7 +44,8 @@ public enum Scenario {
     SCHEMA_CHANGE,
     VIEW_CHANGE_CRASH,
     PACKET_LOSS,
-    OVERLOAD;
+    OVERLOAD,
+    SCHEMA_CHANGE_FULL_DISK;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
     static Scenario parse(String name) {
@@ -63,7 +64,7 @@ public enum Scenario {
     }
 
     boolean needsDiskImages() {
-        return this == FULL_DISK || this == STALLED_DISK;
+        return this == FULL_DISK || this == STALLED_DISK || this == SCHEMA_CHANGE_FULL_DISK;
     }
 
     /** {@code inFlightCount} is the burst size of {@link #VIEW_CHANGE_CRASH}. */
@@ -104,6 +105,7 @@ public enum Scenario {
             case SCHEMA_CHANGE -> SchemaFaults.killDuringSchemaChange(faults);
             case VIEW_CHANGE_CRASH -> new ViewChangeCrash(faults, inFlightCount).run();
             case PACKET_LOSS -> NetworkFaults.dropDatagrams(faults);
+            case SCHEMA_CHANGE_FULL_DISK -> SchemaFaults.changeSchemaWithFullDisk(faults);
             case OVERLOAD -> new Overload(faults).run();
         }
     }

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
-/** Changes the schema of the history's table while the sequencer and the changing site fail. */
+/** Changes the schema while sites fail. */
 final class SchemaFaults {
     private SchemaFaults() {}
 
@@ -34,6 +34,29 @@ final class SchemaFaults {
         for (int site : faults.getAllSites()) {
             for (int index = 0; index < acknowledgedCount; index++) {
                 executeSql(faults, site, "SELECT %s%d FROM history_lists LIMIT 1".formatted(prefix, index));
+            }
+        }
+    }
+
+    /** One site cannot store a schema change. The change must succeed, and hold at that site once it has space. */
+    static void changeSchemaWithFullDisk(FaultInjector faults) throws IOException, InterruptedException, SQLException {
+        int failedSite = DiskFaults.fillDiskUntilReported(faults);
+        int origin = faults.chooseSite(Set.of(failedSite));
+        String column = "code_" + faults.random.nextInt(Integer.MAX_VALUE);
+        try {
+            executeSql(faults, origin, "ALTER TABLE filler ADD COLUMN %s int".formatted(column));
+            executeSql(faults, origin, "UPDATE filler SET %s = id WHERE id < 2".formatted(column));
+            executeSql(faults, origin, "CREATE UNIQUE INDEX ON filler (%s)".formatted(column));
+        } finally {
+            new SiteDisk(faults.cluster, failedSite).freeSpace();
+        }
+        faults.repair();
+        try {
+            executeSql(faults, failedSite, "UPDATE filler SET %s = 0 WHERE id = 1".formatted(column));
+            faults.reportFailure("site %d accepted a duplicate of the unique column %s".formatted(failedSite, column));
+        } catch (SQLException exception) {
+            if (!"23505".equals(exception.getSQLState())) {
+                throw exception;
             }
         }
     }
