@@ -4,6 +4,10 @@ import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.parser.Parser;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 record ScriptStatement(String text, int offset, @Nullable SessionStatement command) {
     private static final List<String> DML_KEYWORDS = List.of("select", "update", "insert", "delete", "with");
+
+    /** Drivers send these with every transaction, so they are parsed once. */
+    private static final Map<String, List<ScriptStatement>> TRANSACTION_COMMANDS = Stream.of(
+                    "BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK")
+            .flatMap(text -> Stream.of(text, text.toLowerCase(Locale.ROOT)))
+            .flatMap(text -> Stream.of(text, text + ";"))
+            .collect(Collectors.toUnmodifiableMap(text -> text, ScriptStatement::parseScript));
 
     static ScriptStatement of(ParsedStatement parsed) {
         return new ScriptStatement(
@@ -29,6 +40,11 @@ record ScriptStatement(String text, int offset, @Nullable SessionStatement comma
             return List.of(
                     new ScriptStatement(semicolonIndex < 0 ? script : script.substring(0, semicolonIndex), 0, null));
         }
+        List<ScriptStatement> parsed = TRANSACTION_COMMANDS.get(script);
+        return parsed != null ? parsed : parseScript(script);
+    }
+
+    private static List<ScriptStatement> parseScript(String script) {
         return Parser.parseScript(script).stream().map(ScriptStatement::of).toList();
     }
 
