@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Engine implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** An apply thread that lags by less has time to answer the clients itself. */
+    private static final long IDLE_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final SiteServices site;
 
     /** Used by the apply thread only. */
@@ -222,7 +225,7 @@ public final class Engine implements AutoCloseable {
         site.stateMachine.publish();
         List<DecodedEntry> entries = unpublishedEntries;
         unpublishedEntries = new ArrayList<>();
-        site.scheduler.schedule(() -> handlePublished(entries, queueDelayNanos), 0);
+        site.scheduler.dispatch(() -> handlePublished(entries, queueDelayNanos), queueDelayNanos < IDLE_APPLY_NANOS);
     }
 
     private boolean isRemote(DecodedEntry entry) {

@@ -12,6 +12,16 @@ public interface Scheduler {
     void schedule(Runnable task, long delayNanos);
 
     /**
+     * As {@link #schedule} without a delay, but it may save a wake-up by running task on the calling thread, if no other
+     * task is running. One thread calls it, and its tasks keep their order.
+     *
+     * @param isCallerIdle whether the caller has time for that
+     */
+    default void dispatch(Runnable task, boolean isCallerIdle) {
+        schedule(task, 0);
+    }
+
+    /**
      * Runs task, which submits payloads, about intervalNanos after its previous run at previousNanos. An implementation
      * may run it beside the other tasks, and up to half an interval early or late, so that the payloads share packets
      * with other messages. The caller schedules it again only once it has started.

@@ -20,6 +20,11 @@ record EngineScheduler(SystemScheduler timer, ProtocolThread protocolThread) imp
     }
 
     @Override
+    public void dispatch(Runnable task, boolean isCallerIdle) {
+        timer.dispatch(task, isCallerIdle);
+    }
+
+    @Override
     public void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
         protocolThread.scheduleBatch(task, previousNanos, intervalNanos);
     }
