@@ -63,7 +63,9 @@ reading all of an open cursor before each write, because its size has no bound.
 | Buffer ownership, back-pressure, TLS | Netty: `netty-transport` 4.2.21; `SslHandler` of 4.2.8, because the repository had no sources of that module for 4.2.21 | No fault. Writes that wait in `SslHandler` count toward writability. With auto-read off it reads only until one message is decoded. A failed void promise reaches `exceptionCaught`. Only the event loop turns auto-read off, so no delayed clear can cancel a later read |
 | fsync | fsync(2); `durable_rename` and `data_sync_elevel` in PostgreSQL's `fd.c` | No fault. Every rename follows an fsync of the file and precedes one of the directory. No failed fsync is repeated on the same pages |
 | Lexer, expression and query parsers, planner | PostgreSQL 15, on 369 statements written after reading the code, aimed at its shortcuts | Five faults, below. The statements that agree are now `planner_edges.sql` and `records_and_constraints.sql` |
-| COPY's text, CSV and binary readers and writers | Read against the formats as remembered; no new comparison was run | No fault |
+| COPY's text, CSV and binary readers and writers | PostgreSQL 15, on 60,000 random text and CSV inputs under 13 sets of options, with the output of each; the binary format was only read | One fault, below. The other differences are the documented leniencies, a backslash as the last byte of the input, and a header with an unbalanced quote, which Ordo refuses |
+| Savepoints, cursors, deferred constraints, settings, time zones | PostgreSQL 15, on one psql script | Only refusals, and differences that are now documented |
+| Functions on dates, text, JSON and arrays | PostgreSQL 15, on 81 statements of about ten calls each | The same |
 
 ## Faults found
 
@@ -75,6 +77,7 @@ reading all of an open cursor before each write, because its size has no bound.
 | A view with other arguments than its text | `CREATE VIEW ... count(p.*)` failed | The stored text expanded every star | Only a star in a list is expanded |
 | Wrong value | `sum(random()) = sum(random())`; `WITH RECURSIVE p AS (SELECT * FROM a), a AS (...)` read the table `a` | Volatile aggregates were shared; later names were not in scope | They are separate; the reference raises 0A000 |
 | A failed connection during a rolling restart | A login that ends after the drain has begun | 57P03 came after AuthenticationOk, where libpq gives up instead of trying its next host | It comes before |
+| A row lost in a load | `COPY ... HEADER` of a file that starts with a blank line | The blank line was skipped, and the first row taken for the header | A header after a blank line must name the columns |
 | Half a load after an error | A COPY of over 32 MiB | It committed in parts by default | [Staging](copy-in-parts.md) |
 | Any user stalls all sites | `count(body::jsonb)` over 8,000 rows, on a state where the origin saw none | Casts, comparisons, aggregates and large expressions were free in replay | A work budget, below |
 | Any user exhausts a site's heap | 450 KB of `[1e131071, ...]` as `jsonb` expands to 2.7 GB; `string_agg` as a window function is quadratic | Results were charged once they existed, or never | Whatever can grow far beyond its input reserves memory as it grows |

@@ -89,6 +89,7 @@ class CopyTest extends ServerFixture {
         assertThat(copyIn("CSV", "1,\"a\n2,b\n")).startsWith("E:22P04");
         assertThat(copyIn("CSV HEADER", "body,id\n1,2\n")).startsWith("E:22P04");
         assertThat(client.lastReport.get('M')).contains("header line");
+        assertThat(copyIn("CSV HEADER", "\n1,a\n")).startsWith("E:22P04");
         assertThat(copyIn("CSV", "1,a,b\n")).startsWith("E:22P04");
         assertThat(copyIn("CSV", "1,a\n\\.\n2,b\n")).startsWith("E:22P04");
         assertThat(copyIn("BINARY", "1,a\n")).startsWith("E:22P04");

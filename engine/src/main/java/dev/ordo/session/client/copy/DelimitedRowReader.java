@@ -149,7 +149,10 @@ final class DelimitedRowReader extends CopyRowReader {
         return index == lineEnd;
     }
 
-    /** Without MATCH, any header is accepted but one that lists the columns in another order. */
+    /**
+     * Without MATCH, any header is accepted but one that lists the columns in another order. One that follows a blank line
+     * must match, because PostgreSQL takes the blank line for the header, and this line for a row.
+     */
     private void checkHeader(int start, int lineEnd) {
         List<String> names = new ArrayList<>();
         reserveFieldBytes(lineEnd - start);
@@ -159,7 +162,7 @@ final class DelimitedRowReader extends CopyRowReader {
             names.add(new String(fieldBytes, 0, fieldBytesLength, options.charset()));
         }
         boolean isPermutation = names.size() == columnNames.size() && names.containsAll(columnNames);
-        if ((options.header() == Header.MATCH || isPermutation) && !names.equals(columnNames)) {
+        if ((options.header() == Header.MATCH || isPermutation || lineNumber > 1) && !names.equals(columnNames)) {
             throw createFormatError("column name mismatch in header line: got \"%s\", expected the columns %s"
                             .formatted(abbreviateLine(start, lineEnd), String.join(", ", columnNames)))
                     .withHint("List the columns after the table name, in the order of the data.");
