@@ -167,12 +167,10 @@ public final class Engine implements AutoCloseable {
     public DecodedEntry decodeEntry(Entry entry) {
         DecodedEntry decoded = new DecodedEntry(entry);
         if (isRemote(decoded)) {
-            for (Message message : decoded.getMessages()) {
-                if (message instanceof Message.Commit commit) {
-                    site.claims.addRemoteClaims(decoded.getOriginSiteId(), commit, decoded);
-                    if (site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(commit)) {
-                        site.earlyAbort.addPendingWrites(commit, decoded);
-                    }
+            for (Message.Commit commit : decoded.getExposingCommits()) {
+                site.claims.addRemoteClaims(decoded.getOriginSiteId(), commit, decoded);
+                if (site.config.isEarlyAbortEnabled()) {
+                    site.earlyAbort.addPendingWrites(commit, decoded);
                 }
             }
         }
@@ -182,15 +180,18 @@ public final class Engine implements AutoCloseable {
     /** Forgets an entry whose optimistic delivery was withdrawn. */
     public void discardEntry(DecodedEntry entry) {
         if (isRemote(entry)) {
-            for (Message message : entry.getMessages()) {
-                if (message instanceof Message.Commit commit) {
-                    site.claims.removeRemoteClaims(commit, entry);
-                    if (site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(commit)) {
-                        site.earlyAbort.removePendingWrites(commit, entry);
-                    }
+            for (Message.Commit commit : entry.getExposingCommits()) {
+                site.claims.removeRemoteClaims(commit, entry);
+                if (site.config.isEarlyAbortEnabled()) {
+                    site.earlyAbort.removePendingWrites(commit, entry);
                 }
             }
         }
+    }
+
+    /** Returns whether {@link #prefetch} is worth a task. It never blocks. */
+    public boolean needsPrefetch(DecodedEntry entry) {
+        return site.stateMachine.needsPrefetch(entry);
     }
 
     /** Loads the rows that applying entry will read. It is optional, may read the disk, and runs on any thread. */

@@ -2,6 +2,7 @@ package dev.ordo.statemachine;
 
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
+import java.util.ArrayList;
 import java.util.List;
 
 /** An entry of the order with its messages and, once it is applied, their outcomes. */
@@ -13,6 +14,7 @@ public final class DecodedEntry {
     private final int originSiteId;
     private final long payloadHash;
     private final Outcome[] outcomes;
+    private final List<Message.Commit> exposingCommits = new ArrayList<>();
     private long stateDigest;
 
     /** Decodes entry. This needs no state, so it runs off the apply thread. */
@@ -28,6 +30,26 @@ public final class DecodedEntry {
             payloadHash = 0;
         }
         outcomes = new Outcome[batch.messages().size()];
+        for (Message message : batch.messages()) {
+            if (message instanceof Message.Commit commit && hasExposedOrClaimedRows(commit)) {
+                exposingCommits.add(commit);
+            }
+        }
+    }
+
+    private static boolean hasExposedOrClaimedRows(Message.Commit commit) {
+        for (Step step : commit.steps()) {
+            Invocation invocation = step.invocation();
+            if (invocation != null && invocation.hasExposedRows()) {
+                return true;
+            }
+            for (Read read : step.reads()) {
+                if (read.kind() == Read.Kind.CLAIM) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     public Entry getEntry() {
@@ -49,6 +71,11 @@ public final class DecodedEntry {
 
     public List<Message> getMessages() {
         return batch.messages();
+    }
+
+    /** Returns the commits whose clients have received or claimed rows, which other sites take into account. */
+    public List<Message.Commit> getExposingCommits() {
+        return exposingCommits;
     }
 
     /** Returns the outcome of the message at index. The entry must have been applied. */

@@ -38,17 +38,29 @@ final class Prefetcher {
         if (commit.requestKey() != null) {
             RequestTable.prefetch(store, requestGeneration, commit.requestKey());
         }
-        boolean isSnapshotOld = seqno - commit.snapshotSeqno() > OLD_SNAPSHOT_ENTRY_COUNT;
         for (Step step : commit.steps()) {
-            List<Read> reads = step.reads();
-            if (isSnapshotOld || (step.invocation() != null && reads.size() > MIN_READ_COUNT && hasConflicted(reads))) {
-                for (Read read : reads) {
+            if (needsPrefetch(commit, step, seqno)) {
+                for (Read read : step.reads()) {
                     if (read.isPointRead()) {
                         store.prefetch(read.key());
                     }
                 }
             }
         }
+    }
+
+    boolean needsPrefetch(Message.Commit commit, long seqno) {
+        for (Step step : commit.steps()) {
+            if (needsPrefetch(commit, step, seqno)) {
+                return true;
+            }
+        }
+        return commit.requestKey() != null;
+    }
+
+    private boolean needsPrefetch(Message.Commit commit, Step step, long seqno) {
+        return seqno - commit.snapshotSeqno() > OLD_SNAPSHOT_ENTRY_COUNT
+                || (step.invocation() != null && step.reads().size() > MIN_READ_COUNT && hasConflicted(step.reads()));
     }
 
     private boolean hasConflicted(List<Read> reads) {

@@ -115,6 +115,16 @@ public final class StateMachine {
         return clusterVersion;
     }
 
+    /** Returns whether {@link #prefetch} would load anything. Thread-safe, and reads no row. */
+    public boolean needsPrefetch(DecodedEntry entry) {
+        for (Message message : entry.getMessages()) {
+            if (message instanceof Message.Commit commit && prefetcher.needsPrefetch(commit, entry.getSeqno())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Loads the rows that applying entry is likely to read from the store. Thread-safe, and may read the disk. */
     public void prefetch(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {

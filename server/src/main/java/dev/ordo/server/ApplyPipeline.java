@@ -29,6 +29,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     /** An entry usually waits tens of milliseconds for its acks, so decoding in groups saves wake-ups for free. */
     private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+    /** Decoded entries are many objects, so a site that lags would spend its CPU on collecting a decoded backlog. */
+    private static final int MAX_DECODED_ENTRY_COUNT = 4096;
+
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
 
@@ -52,7 +55,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
     // The next four belong to the protocol thread.
     private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
-    private List<Slot> undecodedSlots = new ArrayList<>();
+    private final Deque<Slot> undecodedSlots = new ArrayDeque<>();
     private List<Slot> uniformSlots = new ArrayList<>();
     private long decodeDeadlineNanos;
     private volatile boolean isClosed;
@@ -93,10 +96,12 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     @Override
     public void discardOptimistic(long firstSeqno) {
-        dispatchUndecodedSlots();
         List<Slot> discardedSlots = new ArrayList<>();
         while (!optimisticSlots.isEmpty() && optimisticSlots.getLast().entry().seqno() >= firstSeqno) {
-            discardedSlots.add(optimisticSlots.removeLast());
+            Slot slot = optimisticSlots.removeLast();
+            if (undecodedSlots.pollLast() == null) {
+                discardedSlots.add(slot);
+            }
         }
         decodeThread.execute(() -> {
             for (Slot slot : discardedSlots.reversed()) {
@@ -132,38 +137,52 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     }
 
     private void dispatchUndecodedSlots() {
-        if (!undecodedSlots.isEmpty()) {
-            List<Slot> slots = undecodedSlots;
-            undecodedSlots = new ArrayList<>();
+        List<Slot> slots = new ArrayList<>();
+        long lastSeqno = store.getPublishedSeqno() + MAX_DECODED_ENTRY_COUNT;
+        while (!undecodedSlots.isEmpty() && undecodedSlots.getFirst().entry().seqno() <= lastSeqno) {
+            slots.add(undecodedSlots.removeFirst());
+        }
+        if (!slots.isEmpty()) {
             decodeThread.execute(() -> decodeEntries(slots));
         }
     }
 
     private void decodeEntries(List<Slot> slots) {
         try {
-            int startIndex = 0;
+            List<DecodedEntry> prefetchedEntries = new ArrayList<>();
             int byteCount = 0;
-            for (int index = 0; index < slots.size(); index++) {
-                Slot slot = slots.get(index);
-                slot.decoded().complete(engine.decodeEntry(slot.entry()));
-                byteCount += slot.entry().estimateBytes();
-                if (byteCount >= PREFETCH_TASK_BYTES || index == slots.size() - 1) {
-                    List<Slot> task = slots.subList(startIndex, index + 1);
-                    prefetchThreads.execute(() -> prefetchRows(task));
-                    startIndex = index + 1;
+            for (Slot slot : slots) {
+                DecodedEntry decoded = engine.decodeEntry(slot.entry());
+                slot.decoded().complete(decoded);
+                if (engine.needsPrefetch(decoded)) {
+                    prefetchedEntries.add(decoded);
+                    byteCount += slot.entry().estimateBytes();
+                }
+                if (byteCount >= PREFETCH_TASK_BYTES) {
+                    startPrefetch(prefetchedEntries);
                     byteCount = 0;
                 }
             }
+            startPrefetch(prefetchedEntries);
         } catch (RuntimeException | Error failure) {
             slots.forEach(slot -> slot.decoded().completeExceptionally(failure));
             throw failure;
         }
     }
 
-    private void prefetchRows(List<Slot> slots) {
-        for (Slot slot : slots) {
-            if (!isClosed && slot.entry().seqno() > store.getPublishedSeqno()) {
-                engine.prefetch(slot.decoded().join());
+    /** Moves entries to a task. */
+    private void startPrefetch(List<DecodedEntry> entries) {
+        if (!entries.isEmpty()) {
+            List<DecodedEntry> task = List.copyOf(entries);
+            entries.clear();
+            prefetchThreads.execute(() -> prefetchRows(task));
+        }
+    }
+
+    private void prefetchRows(List<DecodedEntry> entries) {
+        for (DecodedEntry entry : entries) {
+            if (!isClosed && entry.getSeqno() > store.getPublishedSeqno()) {
+                engine.prefetch(entry);
             }
         }
     }
