@@ -65,15 +65,19 @@ final class Prefetcher {
 
     private boolean hasConflicted(List<Read> reads) {
         for (Read read : reads) {
-            int hash = computeHash(read.key());
-            if (conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] == hash) {
+            if (hasConflicted(read.key())) {
                 return true;
             }
         }
         return false;
     }
 
-    private static int computeHash(byte[] key) {
+    boolean hasConflicted(byte[] key) {
+        int hash = computeHash(key);
+        return conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] == hash;
+    }
+
+    static int computeHash(byte[] key) {
         return (int) Hashes.mix(Arrays.hashCode(key));
     }
 }
