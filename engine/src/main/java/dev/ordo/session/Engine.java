@@ -16,7 +16,6 @@ import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -198,11 +197,6 @@ public final class Engine implements AutoCloseable {
     /** Loads the rows that applying entry will read. It is optional, may read the disk, and runs on any thread. */
     public void prefetch(DecodedEntry entry) {
         site.stateMachine.prefetch(entry);
-    }
-
-    /** Starts to replay the next entries in parallel. It is optional, and follows a {@link #publish} on its thread. */
-    public void speculate(List<DecodedEntry> entries, int threadCount, Executor executor) {
-        site.stateMachine.speculate(entries, threadCount, executor);
     }
 
     /** Applies the next uniformly delivered entry. */

@@ -4,8 +4,6 @@ import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /** An entry of the order with its messages and, once it is applied, their outcomes. */
 public final class DecodedEntry {
@@ -17,7 +15,6 @@ public final class DecodedEntry {
     private final long payloadHash;
     private final Outcome[] outcomes;
     private final List<Message.Commit> exposingCommits = new ArrayList<>();
-    private final AtomicReferenceArray<ReplaySpeculator.@Nullable Speculation> speculations;
     private long stateDigest;
 
     /** Decodes entry. This needs no state, so it runs off the apply thread. */
@@ -33,7 +30,6 @@ public final class DecodedEntry {
             payloadHash = 0;
         }
         outcomes = new Outcome[batch.messages().size()];
-        speculations = new AtomicReferenceArray<>(outcomes.length);
         for (Message message : batch.messages()) {
             if (message instanceof Message.Commit commit && hasExposedOrClaimedRows(commit)) {
                 exposingCommits.add(commit);
@@ -94,14 +90,6 @@ public final class DecodedEntry {
 
     long getPayloadHash() {
         return payloadHash;
-    }
-
-    ReplaySpeculator.@Nullable Speculation getSpeculation(int index) {
-        return speculations.get(index);
-    }
-
-    void setSpeculation(int index, ReplaySpeculator.Speculation speculation) {
-        speculations.setRelease(index, speculation);
     }
 
     void setOutcome(int index, Outcome outcome) {

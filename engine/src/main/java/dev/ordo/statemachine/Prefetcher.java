@@ -65,19 +65,15 @@ final class Prefetcher {
 
     private boolean hasConflicted(List<Read> reads) {
         for (Read read : reads) {
-            if (hasConflicted(read.key())) {
+            int hash = computeHash(read.key());
+            if (conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] == hash) {
                 return true;
             }
         }
         return false;
     }
 
-    boolean hasConflicted(byte[] key) {
-        int hash = computeHash(key);
-        return conflictHashes[hash & (CONFLICT_SLOT_COUNT - 1)] == hash;
-    }
-
-    static int computeHash(byte[] key) {
+    private static int computeHash(byte[] key) {
         return (int) Hashes.mix(Arrays.hashCode(key));
     }
 }

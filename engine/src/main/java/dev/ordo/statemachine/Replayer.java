@@ -73,11 +73,6 @@ public final class Replayer {
         }
     }
 
-    /** Returns a number that grows whenever an input of replay other than the rows changes. */
-    long getContextVersion() {
-        return dictionary.getLastId() + clusterVersion.getAsInt();
-    }
-
     /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
     void verify(Message.Commit commit, StoreReader state) {
         Execution execution = new Execution(commit, new BufferedTransaction(state, ReadMode.BLOCKING));

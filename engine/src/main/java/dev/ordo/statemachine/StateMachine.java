@@ -18,7 +18,6 @@ import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the entries of the order to a store. One thread calls {@link #apply} and {@link #publish}. */
@@ -28,7 +27,6 @@ public final class StateMachine {
 
     private static final long ROW_ID_BLOCK_SIZE = 1L << 36;
 
-    private final Store store;
     private final Prefetcher prefetcher;
     private final StoreWriter writer;
     private final CatalogStore catalogStore;
@@ -49,7 +47,6 @@ public final class StateMachine {
 
     /** Resumes after the store's published seqno. With isOracleEnabled it replays certified transactions too. */
     public StateMachine(Store store, SqlEngine sqlEngine, CatalogStore catalogStore, boolean isOracleEnabled) {
-        this.store = store;
         this.prefetcher = new Prefetcher(store);
         this.writer = store.getWriter();
         this.catalogStore = catalogStore;
@@ -137,20 +134,6 @@ public final class StateMachine {
         }
     }
 
-    /** Starts to replay the next entries on partitionCount tasks. All applied entries must have been published. */
-    public void speculate(List<DecodedEntry> entries, int partitionCount, Executor executor) {
-        for (int index = 0; index < partitionCount; index++) {
-            executor.execute(new ReplaySpeculator(
-                    entries,
-                    index,
-                    partitionCount,
-                    store.acquireSnapshot(),
-                    replayer.getContextVersion(),
-                    prefetcher,
-                    replayer));
-        }
-    }
-
     /** Applies the next entry, and stores the outcomes in it. Readers see nothing of it before {@link #publish}. */
     public void apply(DecodedEntry entry) {
         Configuration previousConfiguration = getOrderState().getConfiguration();
@@ -162,9 +145,7 @@ public final class StateMachine {
             case Payload payload -> {
                 List<Message> messages = entry.getMessages();
                 for (int index = 0; index < messages.size(); index++) {
-                    entry.setOutcome(
-                            index,
-                            applyMessage(payload.originSiteId(), messages.get(index), entry.getSpeculation(index)));
+                    entry.setOutcome(index, applyMessage(payload.originSiteId(), messages.get(index)));
                 }
             }
             case Rejoin rejoin -> forgetSessions(rejoin.siteId());
@@ -202,10 +183,9 @@ public final class StateMachine {
         SessionLockTable.releaseLocks(writer, siteId -> siteId == lostSiteId);
     }
 
-    private Outcome applyMessage(
-            int originSiteId, Message message, ReplaySpeculator.@Nullable Speculation speculation) {
+    private Outcome applyMessage(int originSiteId, Message message) {
         if (message instanceof Message.Commit commit) {
-            Outcome outcome = transactions.process(originSiteId, commit, speculation);
+            Outcome outcome = transactions.process(originSiteId, commit);
             if (outcome instanceof Outcome.Replayed replayed) {
                 prefetcher.recordConflict(replayed.conflictKey());
             }

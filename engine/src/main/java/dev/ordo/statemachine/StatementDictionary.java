@@ -45,10 +45,6 @@ public final class StatementDictionary {
         return id != null && id > lastId - USABLE_ID_COUNT ? id : 0;
     }
 
-    long getLastId() {
-        return lastId;
-    }
-
     /** Returns the definition with this id, or null if it has been evicted. */
     @Nullable
     StatementDefinition findDefinition(long id) {

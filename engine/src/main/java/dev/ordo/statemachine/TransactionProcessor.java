@@ -23,7 +23,7 @@ final class TransactionProcessor {
         this.isOracleEnabled = isOracleEnabled;
     }
 
-    Outcome process(int originSiteId, Message.Commit commit, ReplaySpeculator.@Nullable Speculation speculation) {
+    Outcome process(int originSiteId, Message.Commit commit) {
         List<byte[]> chunks = commit.chunkCount() == 0 ? List.of() : ChunkTable.take(writer, originSiteId, commit);
         byte[] requestKey = commit.requestKey();
         SqlException refusal =
@@ -34,7 +34,7 @@ final class TransactionProcessor {
         } else if (commit.chunkCount() > 0) {
             outcome = processChunks(commit, chunks);
         } else {
-            outcome = processSteps(commit, speculation);
+            outcome = processSteps(commit);
         }
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted && requestKey != null) {
@@ -44,7 +44,7 @@ final class TransactionProcessor {
         return outcome;
     }
 
-    private Outcome processSteps(Message.Commit commit, ReplaySpeculator.@Nullable Speculation speculation) {
+    private Outcome processSteps(Message.Commit commit) {
         List<Step> steps = commit.steps();
         @Nullable Read[] changedReads = null;
         for (int index = 0; index < steps.size(); index++) {
@@ -63,7 +63,7 @@ final class TransactionProcessor {
             changedReads[index] = changedRead;
         }
         if (changedReads != null) {
-            return replay(commit, changedReads, speculation);
+            return replay(commit, changedReads);
         }
         if (isOracleEnabled) {
             replayer.verify(commit, writer);
@@ -74,12 +74,8 @@ final class TransactionProcessor {
         return Outcome.Applied.INSTANCE;
     }
 
-    private Outcome replay(
-            Message.Commit commit, @Nullable Read[] changedReads, ReplaySpeculator.@Nullable Speculation speculation) {
-        Replayer.Result result =
-                speculation != null && speculation.isValid(replayer.getContextVersion(), changedReads, writer)
-                        ? speculation.result()
-                        : replayer.replay(commit, changedReads, writer, ReadMode.BLOCKING);
+    private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
+        Replayer.Result result = replayer.replay(commit, changedReads, writer, ReadMode.BLOCKING);
         // The digest covers a certified write set through the payload. A replayed one is computed here.
         for (Write write : result.writes()) {
             byte[] value = write.value();

@@ -18,16 +18,13 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /**
  * Measures the time that each stage of the engine takes for a transaction, on one thread and a real store. Time is
  * virtual: 100,000 transactions arrive a second, and each is applied 120 ms after its submission.
  *
- * <p>Arguments: an empty directory; {@code storm}, {@code uniform} or {@code function}; the number of rounds; the
- * number of replay threads; the entries between two publications, which are about 9 on a busy site.
+ * <p>Arguments: an empty directory; {@code storm}, {@code uniform} or {@code function}; the number of rounds.
  */
 final class ApplyBenchmark implements Cluster, Scheduler {
     private static final long ARRIVAL_INTERVAL_NANOS = 10_000;
@@ -39,6 +36,9 @@ final class ApplyBenchmark implements Cluster, Scheduler {
     /** Nine sites each send a batch a millisecond, so at this rate an entry holds about 11 transactions. */
     private static final long BATCH_INTERVAL_NANOS = 111_000;
 
+    /** The apply thread publishes about once a millisecond when it is busy. */
+    private static final int ENTRIES_PER_PUBLICATION = 9;
+
     private record Task(long timeNanos, long index, Runnable action) {}
 
     private final PriorityQueue<Task> tasks =
@@ -49,10 +49,6 @@ final class ApplyBenchmark implements Cluster, Scheduler {
     private final RocksStore store;
     private final Engine engine;
     private final Connection connection;
-    private final ExecutorService replayThreads =
-            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-    private int replayThreadCount;
-    private int entriesPerPublication = 1;
     private long nowNanos;
     private long taskCount;
     private long lastSeqno = 1;
@@ -73,8 +69,6 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         try (RocksStore store = RocksStore.open(Path.of(arguments[0]), StoreOptions.createDefault(1L << 30))) {
             ApplyBenchmark benchmark = new ApplyBenchmark(store);
             benchmark.createTables();
-            benchmark.replayThreadCount = Integer.parseInt(arguments[3]);
-            benchmark.entriesPerPublication = Integer.parseInt(arguments[4]);
             for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
                 benchmark.runRound(arguments[1]);
             }
@@ -180,7 +174,6 @@ final class ApplyBenchmark implements Cluster, Scheduler {
             return;
         }
         long startNanos = System.nanoTime();
-        engine.speculate(List.copyOf(stableEntries), replayThreadCount, replayThreads);
         while (!stableEntries.isEmpty()) {
             engine.applyEntry(stableEntries.remove());
         }
@@ -198,7 +191,7 @@ final class ApplyBenchmark implements Cluster, Scheduler {
         decodeNanos += System.nanoTime() - startNanos;
         payloadBytes += payload.length;
         boolean isIdle = entry.getMessages().size() < 3;
-        schedule(() -> handleStableEntry(entry, isIdle || seqno % entriesPerPublication == 0), ORDER_DELAY_NANOS);
+        schedule(() -> handleStableEntry(entry, isIdle || seqno % ENTRIES_PER_PUBLICATION == 0), ORDER_DELAY_NANOS);
     }
 
     @Override

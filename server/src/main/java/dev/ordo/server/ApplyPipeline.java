@@ -14,7 +14,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -53,8 +52,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final ExecutorService decodeThread;
     private final ExecutorService prefetchThreads;
     private final ExecutorService applyThread;
-    private final ExecutorService replayThreads;
-    private final int replayThreadCount;
     private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
     // The next four belong to the protocol thread.
     private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
@@ -69,7 +66,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             PublicationListener publicationListener,
             Consumer<String> stateTransferStarter,
             int prefetchThreadCount,
-            int replayThreadCount,
             SiteThreads threads) {
         this.engine = engine;
         this.store = store;
@@ -84,8 +80,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 new ArrayBlockingQueue<>(MAX_PREFETCH_TASKS),
                 threads.createFactory("prefetch"),
                 new ThreadPoolExecutor.DiscardPolicy());
-        this.replayThreadCount = replayThreadCount;
-        replayThreads = Executors.newFixedThreadPool(Math.max(1, replayThreadCount), threads.createFactory("replay"));
         applyThread = threads.createThread("apply");
         applyThread.execute(this::applyEntries);
     }
@@ -198,14 +192,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         long publishDeadlineNanos = 0;
         while (!isClosed) {
             UniformBatch batch = Uninterruptibles.takeUninterruptibly(applyQueue);
-            if (replayThreadCount > 0 && unpublishedEntries.isEmpty()) {
-                engine.speculate(
-                        batch.slots().stream()
-                                .map(slot -> slot.decoded().join())
-                                .toList(),
-                        replayThreadCount,
-                        replayThreads);
-            }
             for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
                 Slot slot = batch.slots().get(index);
                 if (unpublishedEntries.isEmpty()) {
@@ -214,7 +200,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 engine.applyEntry(slot.decoded().join());
                 unpublishedEntries.add(slot.entry());
                 long nowNanos = System.nanoTime();
-                boolean isIdle = index == batch.slots().size() - 1 && (applyQueue.isEmpty() || replayThreadCount > 0);
+                boolean isIdle = index == batch.slots().size() - 1 && applyQueue.isEmpty();
                 if (isIdle || nowNanos - publishDeadlineNanos >= 0) {
                     engine.publish(nowNanos - batch.deliveryNanos());
                     store.advanceDurableLogSeqno(slot.entry().seqno());
@@ -230,6 +216,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     public void close() {
         isClosed = true;
         applyQueue.add(new UniformBatch(List.of(), 0));
-        SiteThreads.stopExecutors(applyThread, replayThreads, decodeThread, prefetchThreads);
+        SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
     }
 }

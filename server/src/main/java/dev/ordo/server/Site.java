@@ -123,7 +123,6 @@ final class Site implements SiteMonitor.Source {
                 cluster::handlePublished,
                 recovery::requireStateTransfer,
                 Math.max(4, configuration.getCpuCount()),
-                configuration.get(Setting.REPLAY_THREADS),
                 threads);
         closer.register(scheduler::close);
         closer.register(pipeline::close);

@@ -119,11 +119,6 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "1ms",
             "The least time between two of this site's batches. A longer one saves CPU and adds latency.",
             text -> parseDuration(text, Duration.ZERO));
-    public static final Setting<Integer> REPLAY_THREADS = define(
-            "engine.replay_threads",
-            "0",
-            "The threads that replay transactions ahead of the apply thread.",
-            text -> parseInteger(text, 0, 64));
     public static final Setting<Boolean> EARLY_ABORT = define(
             "engine.early_abort",
             "true",
