@@ -13,20 +13,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplayBudgetTest {
     private final VirtualCluster cluster = new VirtualCluster(2);
     private final TestClient client = cluster.connect(1);
-    private final TestClient rival = cluster.connect(2);
+    private final TestClient otherClient = cluster.connect(2);
 
     @BeforeEach
     void createCounter() {
         client.run("CREATE TABLE counters (value int, numbers int[], document jsonb, body text)");
         client.run(
                 "INSERT INTO counters SELECT 0, array_agg(n), jsonb_agg(n), jsonb_agg(n)::text FROM generate_series(1, 1000) n");
-        rival.run("SELECT 1");
+        otherClient.run("SELECT 1");
     }
 
     private void executeWithConflict(String aggregate) {
         client.executeHeld("UPDATE counters SET value = (SELECT %s FROM counters, generate_series(1, value) i)"
                 .formatted(aggregate));
-        rival.run("UPDATE counters SET value = 8000");
+        otherClient.run("UPDATE counters SET value = 8000");
     }
 
     @ParameterizedTest

@@ -19,7 +19,7 @@ class ReplayTest {
 
     private final VirtualCluster cluster = new VirtualCluster(3);
     private final TestClient client = cluster.connect(1);
-    private final TestClient rival = cluster.connect(2);
+    private final TestClient otherClient = cluster.connect(2);
 
     @BeforeEach
     void createStock() {
@@ -27,12 +27,12 @@ class ReplayTest {
         client.run("CREATE TABLE stock (id int PRIMARY KEY, sold int CHECK (sold <= 1000), capacity int, note text)");
         client.run("CREATE TABLE sales (id serial PRIMARY KEY, position int, token text)");
         client.run("INSERT INTO stock VALUES (1, 0, 1000000), (2, 0, 1)");
-        rival.run("SELECT 1");
+        otherClient.run("SELECT 1");
     }
 
     @Test
     void commitsEveryConcurrentIncrement() {
-        List<TestClient> clients = List.of(client, rival, cluster.connect(3));
+        List<TestClient> clients = List.of(client, otherClient, cluster.connect(3));
         List<CompletableFuture<Long>> commits = new ArrayList<>();
         for (int i = 0; i < 300; i++) {
             TestClient seller = clients.get(i % 3);
@@ -44,9 +44,9 @@ class ReplayTest {
         commits.forEach(cluster::await);
         cluster.settle();
 
-        assertThat(rival.run("SELECT sold, (SELECT count(*) FROM sales) FROM stock WHERE id = 1"))
+        assertThat(otherClient.run("SELECT sold, (SELECT count(*) FROM sales) FROM stock WHERE id = 1"))
                 .containsExactly("300,300");
-        assertThat(rival.run("SELECT table_name, key, replays > 250, aborts FROM ordo_hot_rows"))
+        assertThat(otherClient.run("SELECT table_name, key, replays > 250, aborts FROM ordo_hot_rows"))
                 .containsExactly("public.stock,(id)=(1),true,0");
     }
 
@@ -54,18 +54,18 @@ class ReplayTest {
     void replaysWithTheIntervalStyleOfTheSession() {
         client.intervalStyle = IntervalStyle.ISO_8601;
         client.execute("UPDATE stock SET note = make_interval(days => sold)::text WHERE id = 1");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         client.commit();
         cluster.settle();
 
-        assertThat(rival.run("SELECT note FROM stock WHERE id = 1")).containsExactly("P1D");
+        assertThat(otherClient.run("SELECT note FROM stock WHERE id = 1")).containsExactly("P1D");
     }
 
     @Test
     void abortsWhenReplayIsOff() {
         cluster.apply(new Message.SetReplay(false));
         client.execute(INCREMENT, 1);
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
 
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
     }
@@ -73,7 +73,7 @@ class ReplayTest {
     @Test
     void replacesAHeldResult() {
         QueryResult result = client.executeHeld(INCREMENT + " RETURNING sold", 1);
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         client.commit();
 
         assertThat(readRows(result.getReplayedResult())).containsExactly("2");
@@ -82,7 +82,7 @@ class ReplayTest {
     @Test
     void turnsAHeldSaleIntoARefusal() {
         QueryResult result = client.executeHeld(INCREMENT, 2);
-        rival.run(INCREMENT, 2);
+        otherClient.run(INCREMENT, 2);
         client.commit();
 
         assertThat(result.getReplayedResult().getCommandTag()).isEqualTo("UPDATE 0");
@@ -92,7 +92,7 @@ class ReplayTest {
     @Test
     void abortsWhenAReceivedRowCountChanges() {
         client.execute(INCREMENT, 2);
-        rival.run(INCREMENT, 2);
+        otherClient.run(INCREMENT, 2);
 
         assertThat(catchError(client::commit).detail()).contains("has received");
     }
@@ -101,7 +101,7 @@ class ReplayTest {
     void commitsWhenOnlyAnUnseenColumnChanged() {
         client.execute("SELECT capacity FROM stock WHERE id = 1");
         client.execute("UPDATE stock SET note = 'checked' WHERE id = 1");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         cluster.settle();
         client.commit();
 
@@ -113,7 +113,7 @@ class ReplayTest {
         client.execute(INCREMENT, 1);
         client.execute("INSERT INTO sales (position) SELECT sold FROM stock WHERE id = 1");
         client.execute("UPDATE sales SET token = 'number ' || position");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         client.commit();
 
         assertThat(client.run("SELECT id, position, token FROM sales")).containsExactly("1,2,number 2");
@@ -123,7 +123,7 @@ class ReplayTest {
     void replaysALaterStatementThatReadsAWriteWhichReplayDropped() {
         client.executeHeld(INCREMENT + " AND note IS NULL", 1);
         client.executeHeld("INSERT INTO sales (id, position) SELECT 1, sold FROM stock WHERE id = 1");
-        rival.run("UPDATE stock SET note = 'closed' WHERE id = 1");
+        otherClient.run("UPDATE stock SET note = 'closed' WHERE id = 1");
         client.commit();
 
         assertThat(client.run("SELECT position FROM sales")).containsExactly("0");
@@ -134,18 +134,18 @@ class ReplayTest {
         QueryResult result = client.execute(
                 "UPDATE stock SET sold = sold + 1, note = concat(now(), statement_timestamp(), clock_timestamp(),"
                         + " random(), gen_random_uuid(), nextval('sales_id_seq')) WHERE id = 1 RETURNING note");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         client.commit();
         cluster.settle();
 
-        assertThat(rival.run("SELECT note FROM stock WHERE id = 1 AND sold = 2"))
+        assertThat(otherClient.run("SELECT note FROM stock WHERE id = 1 AND sold = 2"))
                 .isEqualTo(readRows(result));
     }
 
     @Test
     void abortsWhenCapturedValuesRunOut() {
         client.executeHeld("INSERT INTO sales (position) SELECT generate_series(0, sold) FROM stock WHERE id = 1");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
 
         assertThat(catchError(client::commit).detail()).contains("more sequence");
     }
@@ -153,7 +153,7 @@ class ReplayTest {
     @Test
     void returnsANewErrorOfASingleHeldStatement() {
         client.executeHeld("UPDATE stock SET sold = sold + 1000 WHERE id = 1");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
 
         assertThat(catchError(client::commit).code()).isEqualTo("23514");
     }
@@ -161,7 +161,7 @@ class ReplayTest {
     @Test
     void abortsOnANewErrorInALongerTransaction() {
         client.execute("UPDATE stock SET sold = sold + 1000 WHERE id = 1");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
 
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
     }
@@ -169,7 +169,7 @@ class ReplayTest {
     @Test
     void abortsAReplayPastItsBudgetAtEverySite() {
         client.executeHeld("UPDATE stock SET note = (SELECT count(*) FROM generate_series(1, sold * 10000000))::text");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
 
         assertThat(catchError(client::commit).detail()).contains("maxRowCount");
         cluster.settle();
@@ -185,7 +185,7 @@ class ReplayTest {
         client.execute(INCREMENT, 1);
         assertThat(readRows(result)).hasSize(30);
         cluster.settle();
-        rival.run("DELETE FROM sales WHERE id = 30");
+        otherClient.run("DELETE FROM sales WHERE id = 30");
 
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
     }
@@ -194,7 +194,7 @@ class ReplayTest {
     void doesNotReplayAStatementWhoseNoticesWereReceived() {
         client.execute("DO $$ DECLARE n int; BEGIN UPDATE stock SET sold = sold + 1 WHERE id = 1 RETURNING sold INTO n;"
                 + " RAISE NOTICE 'ticket %', n; END $$");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
 
         assertThat(client.notices).containsExactly("NOTICE: ticket 1");
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
@@ -204,7 +204,7 @@ class ReplayTest {
     void doesNotReplayAStatementWhoseSequenceValueWasReadWithCurrval() {
         client.executeHeld("INSERT INTO sales (position) SELECT sold FROM stock WHERE id = 2 AND sold < capacity");
         client.executeHeld("UPDATE stock SET note = 'sale ' || lastval() WHERE id = 1");
-        rival.run(INCREMENT, 2);
+        otherClient.run(INCREMENT, 2);
 
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
     }
@@ -212,7 +212,7 @@ class ReplayTest {
     @Test
     void maintainsAnIndexThatWasCreatedMeanwhile() {
         client.execute("INSERT INTO sales (id, token) VALUES (1, 'a')");
-        rival.run("CREATE UNIQUE INDEX ON sales (token)");
+        otherClient.run("CREATE UNIQUE INDEX ON sales (token)");
         client.commit();
 
         assertThat(catchError(() -> client.run("INSERT INTO sales (id, token) VALUES (2, 'a')"))
@@ -225,22 +225,22 @@ class ReplayTest {
         client.run("CREATE TABLE lines (id int PRIMARY KEY, stock int REFERENCES stock DEFERRABLE INITIALLY DEFERRED)");
         client.execute(INCREMENT, 1);
         client.execute("INSERT INTO lines VALUES (1, 1)");
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         client.commit();
 
         client.execute("INSERT INTO lines SELECT 2, sold FROM stock WHERE id = 1");
         cluster.settle();
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
     }
 
     @Test
     void abortsADoomedTransactionBeforeBroadcast() {
-        for (TestClient writer : List.of(rival, client)) {
+        for (TestClient writer : List.of(otherClient, client)) {
             writer.execute("SELECT sold FROM stock WHERE id = 1");
             writer.execute("UPDATE stock SET sold = 1 WHERE id = 1");
         }
-        CompletableFuture<Long> winner = rival.startCommit();
+        CompletableFuture<Long> winner = otherClient.startCommit();
         cluster.runFor(Duration.ofNanos(VirtualCluster.LINK_DELAY_NANOS * 5 / 2));
         assertThat(winner).isNotDone();
 
@@ -259,7 +259,7 @@ class ReplayTest {
         cluster.getSite(3).restartAt(cluster.getSite(3).engine.getAppliedSeqno());
         long startByteCount = cluster.getOrderedByteCount();
         client.execute(sql, 1);
-        rival.run(INCREMENT, 1);
+        otherClient.run(INCREMENT, 1);
         client.commit();
 
         assertThat(cluster.getOrderedByteCount() - startByteCount).isLessThan(sql.length());

@@ -21,13 +21,13 @@ class SiteProtectionTest {
 
     private final VirtualCluster cluster = new VirtualCluster(2);
     private final TestClient client = cluster.connect(1);
-    private final TestClient rival = cluster.connect(2);
+    private final TestClient otherClient = cluster.connect(2);
 
     @BeforeEach
     void createCounter() {
         client.run("CREATE TABLE counters (name text PRIMARY KEY, value int)");
         client.run("INSERT INTO counters VALUES ('a', 0)");
-        rival.run("SELECT 1");
+        otherClient.run("SELECT 1");
     }
 
     private static String createRandomText(int byteCount) {
@@ -51,7 +51,7 @@ class SiteProtectionTest {
     void detectsPhantomInRangeWithLongBound() {
         client.execute("SELECT name FROM counters WHERE name < $1", "m".repeat(100_000));
         client.execute("INSERT INTO counters VALUES ('z', 0)");
-        rival.run("INSERT INTO counters VALUES ($1, 0)", "m".repeat(8000));
+        otherClient.run("INSERT INTO counters VALUES ($1, 0)", "m".repeat(8000));
 
         assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     }
@@ -70,7 +70,7 @@ class SiteProtectionTest {
     void chargesExpensiveFunctionsToReplayBudget(String expression) {
         client.executeHeld("UPDATE counters SET value = (SELECT count(%s) FROM generate_series(1, value) i)"
                 .formatted(expression));
-        rival.run("UPDATE counters SET value = 500");
+        otherClient.run("UPDATE counters SET value = 500");
 
         assertThat(catchError(client::commit).detail()).containsPattern("replay exceeds (maxRowCount|maxWorkUnits)");
     }
@@ -89,7 +89,7 @@ class SiteProtectionTest {
         cluster.await(transaction.awaitReady());
         String text = "DO $$ BEGIN RAISE NOTICE 'slow'; " + INCREMENT + "; END $$";
         transaction.execute(transaction.prepare(text, List.of(), ReadMode.BLOCKING), new Object[0], ReadMode.BLOCKING);
-        rival.run(INCREMENT);
+        otherClient.run(INCREMENT);
 
         assertThat(catchError(() -> cluster.await(transaction.commit(ReadMode.BLOCKING)))
                         .detail())
@@ -101,7 +101,7 @@ class SiteProtectionTest {
     void decidesReplayIndependentlyOfCatalogCache() {
         client.run("CREATE TABLE documents (id int PRIMARY KEY, body text, version int)");
         client.run("INSERT INTO documents VALUES (1, repeat('x', 1500000), 0)");
-        rival.run("SELECT 1");
+        otherClient.run("SELECT 1");
         client.executeHeld("UPDATE counters SET value = (SELECT version + 1 FROM documents WHERE body IS NOT NULL)");
         TestClient administrator = cluster.connect(1);
         administrator.execute("COMMENT ON TABLE counters IS '" + "x".repeat(3_000_000) + "'");
@@ -110,7 +110,7 @@ class SiteProtectionTest {
         client.commit();
         cluster.settle();
 
-        assertThat(rival.run("SELECT value FROM counters")).containsExactly("1");
+        assertThat(otherClient.run("SELECT value FROM counters")).containsExactly("1");
     }
 
     @Test
@@ -136,7 +136,7 @@ class SiteProtectionTest {
     void doesNotReplayWithValueOfRestartedSequence() {
         client.run("CREATE TABLE tickets (id serial PRIMARY KEY)");
         client.executeHeld("INSERT INTO tickets DEFAULT VALUES");
-        rival.run("TRUNCATE tickets RESTART IDENTITY");
+        otherClient.run("TRUNCATE tickets RESTART IDENTITY");
 
         assertThat(catchError(client::commit).state()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
         assertThat(client.run("INSERT INTO tickets DEFAULT VALUES RETURNING id"))

@@ -33,7 +33,7 @@ final class Coercions {
     /** Larger results of constant expressions are computed at run time, which keeps cached plans small. */
     private static final int MAX_FOLDED_BYTES = 4096;
 
-    /** Folding stops once it has computed this much in vain, which bounds the time of planning. */
+    /** Folding stops once it has discarded results of this total size, which bounds the time of planning. */
     private static final int MAX_DISCARDED_BYTES = 1 << 20;
 
     private static final long MAX_FOLDING_WORK = 4 << 20;
