@@ -246,10 +246,12 @@ public final class SiteConfiguration {
                 .orElseGet(() -> Math.min(MAX_AUTOMATIC_HEAP_BYTES, getMemoryBudgetBytes() * 2 / 5));
     }
 
-    /** Returns how much heap to allocate in advance: the working heap of a large site, and none of a small one. */
+    /** Returns how much heap to allocate in advance: the working heap, or a quarter of it at a small site that shares its machine. */
     public long getPrefaultedHeapBytes() {
-        long workingHeapBytes = WORKING_HEAP_MEBIBYTES << 20;
-        return getHeapBytes() >= workingHeapBytes ? workingHeapBytes : 0;
+        long maxBytes = WORKING_HEAP_MEBIBYTES << 20;
+        boolean isSmallShare =
+                getHeapBytes() < maxBytes && get(Setting.MEMORY_BUDGET).isPresent();
+        return isSmallShare ? getHeapBytes() / 4 : Math.min(maxBytes, getHeapBytes());
     }
 
     public long getBlockCacheBytes() {
