@@ -19,12 +19,19 @@ final class RangeCache {
     static final int MAX_READ_ATTEMPT_COUNT = 16;
 
     private static final int MAX_LOAD_REQUEST_COUNT = 1024;
+    private static final int MAX_URGENT_REQUEST_COUNT = 64;
 
-    /** Asks for the range around {@code key}, or, if {@code below}, around the keys directly below it. */
-    record LoadRequest(byte[] key, boolean below) {}
+    /**
+     * Asks for the range around {@code key}, or, if {@code below}, around the keys directly below it.
+     *
+     * @param isUrgent whether RocksDB holds many deletion markers there, which each scan would have to skip
+     */
+    record LoadRequest(byte[] key, boolean below, boolean isUrgent) {}
 
     /** Misses are dropped while this is full, so a range is loaded with a probability that follows its read rate. */
     private final Queue<LoadRequest> loadRequests = new MpscArrayQueue<>(MAX_LOAD_REQUEST_COUNT);
+
+    private final Queue<LoadRequest> urgentRequests = new MpscArrayQueue<>(MAX_URGENT_REQUEST_COUNT);
 
     private volatile PageDirectory directory = PageDirectory.EMPTY;
 
@@ -54,15 +61,22 @@ final class RangeCache {
     @Nullable
     Page findPage(byte[] key, boolean below) {
         Page page = directory.findCovering(key, below);
-        if (page == null && key.length <= Page.MAX_ROW_BYTES) {
-            loadRequests.offer(new LoadRequest(key, below));
+        if (page == null) {
+            requestLoad(new LoadRequest(key, below, false));
         }
         return page;
     }
 
+    void requestLoad(LoadRequest request) {
+        if (request.key().length <= Page.MAX_ROW_BYTES) {
+            (request.isUrgent() ? urgentRequests : loadRequests).offer(request);
+        }
+    }
+
     @Nullable
     LoadRequest pollLoadRequest() {
-        return loadRequests.poll();
+        LoadRequest urgent = urgentRequests.poll();
+        return urgent == null ? loadRequests.poll() : urgent;
     }
 
     PageDirectory getDirectory() {

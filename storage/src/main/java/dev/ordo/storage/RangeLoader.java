@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fills the gaps of a {@link RangeCache} from RocksDB, in a limited share of the write-behind thread's time. Of a small
  * store it loads the gaps that readers met, and then all others in key order. Of a large one it loads only around keys
- * that were missed twice, since a range that is read once does not repay its load.
+ * that were missed twice or that lie among deletion markers, since a range that is read once does not repay its load.
  */
 final class RangeLoader {
     /** A store is small if the cache is at least this many times the size of its compressed files. */
@@ -70,7 +70,7 @@ final class RangeLoader {
             RangeCache.LoadRequest request = cache.pollLoadRequest();
             int cost = isStoreSmall ? SMALL_STORE_COST : LARGE_STORE_COST;
             if (request != null) {
-                if ((isStoreSmall || recordMiss(request.key())) && !loadAround(request, base)) {
+                if ((isStoreSmall || request.isUrgent() || recordMiss(request.key())) && !loadAround(request, base)) {
                     cost = EVICTING_COST;
                 }
             } else if (preloadKey != null) {

@@ -6,6 +6,9 @@ import org.rocksdb.RocksDBException;
 
 /** Iterates over {@code [from, to)} in a base snapshot's RocksDB state. It reads a value only when asked for it. */
 final class RocksCursor implements AutoCloseable {
+    /** Only its message tells this refusal from one for a disk read. */
+    private static final String SKIP_LIMIT_MESSAGE = "Too many internal keys skipped";
+
     private final BaseSnapshot base;
     private final byte[] from;
     private final byte @Nullable [] to;
@@ -43,6 +46,10 @@ final class RocksCursor implements AutoCloseable {
             // A failed iterator is not reused.
             current.close();
             iterator = null;
+            byte[] start = reverse ? to : from;
+            if (start != null && String.valueOf(e.getMessage()).contains(SKIP_LIMIT_MESSAGE)) {
+                base.getRangeCache().requestLoad(new RangeCache.LoadRequest(start, reverse, true));
+            }
             throw base.translateFailure(e);
         }
         return key != null && !(reverse && Keys.isBelow(key, from));

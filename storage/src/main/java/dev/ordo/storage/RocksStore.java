@@ -39,7 +39,7 @@ public final class RocksStore implements Store {
 
     /** Opens the store in {@code directory}, or creates an empty one at seqno 0. */
     public static RocksStore open(Path directory, StoreOptions options) {
-        return new RocksStore(directory, options);
+        return new RocksStore(directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.ordo.storage;
 
+import java.io.File;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -37,6 +39,12 @@ public final class StoreFiles {
     /** Returns whether {@code fileName} names a table file. Those never change, so copies may be hard links. */
     public static boolean isTableFile(String fileName) {
         return fileName.endsWith(".sst");
+    }
+
+    /** Returns the size of the table files in {@code directory}, or 0 if it does not exist. */
+    static long sumTableFileBytes(Path directory) {
+        File[] files = directory.toFile().listFiles(file -> isTableFile(file.getName()));
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     /** Checks the checksum of every block of the table {@code file}. */

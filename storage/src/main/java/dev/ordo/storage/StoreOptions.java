@@ -36,4 +36,20 @@ public record StoreOptions(
                 Duration.ofMillis(100),
                 Duration.ofSeconds(30));
     }
+
+    /**
+     * Returns these options for a store of {@code tableFileBytes}. If the range cache can hold only a small part of it,
+     * most of that memory goes to the block cache, which is denser and which every read fills.
+     */
+    StoreOptions adaptToStoreSize(long tableFileBytes) {
+        long movedBytes = tableFileBytes > rangeCacheBytes ? rangeCacheBytes / 4 * 3 : 0;
+        return new StoreOptions(
+                blockCacheBytes + movedBytes,
+                rangeCacheBytes - movedBytes,
+                rowCacheBytes,
+                overlayBytes,
+                backgroundBytesPerSecond,
+                generationInterval,
+                flushInterval);
+    }
 }

@@ -1,6 +1,7 @@
 package dev.ordo.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Ints;
@@ -108,6 +109,31 @@ class RangeCacheTest {
             await().during(Duration.ofMillis(300))
                     .until(() -> store.getStatistics().rangeCacheBytes() == 0);
             await().until(() -> countRocksGets(store, 500) == 0);
+        }
+    }
+
+    @Test
+    void loadsFromALargeStoreAfterOneScanOverManyDeletedRows() {
+        try (RocksStore store = openStore(0)) {
+            putRows(store, 0, 200_000, 0);
+        }
+        try (RocksStore store = openStore(20)) {
+            writeThrough(store, () -> {
+                for (int key = 300_000; key < 305_000; key++) {
+                    store.getWriter().delete(Ints.toByteArray(key));
+                }
+            });
+            assertThatThrownBy(() -> hasRows(store, 300_000, 400_000)).isInstanceOf(WouldBlockException.class);
+            await().until(() -> store.getStatistics().rangeCacheBytes() > 0);
+            assertThat(hasRows(store, 300_000, 400_000)).isFalse();
+        }
+    }
+
+    private static boolean hasRows(Store store, int start, int end) {
+        try (Snapshot snapshot = store.acquireSnapshot();
+                Cursor cursor =
+                        snapshot.scan(Ints.toByteArray(start), Ints.toByteArray(end), false, ReadMode.NON_BLOCKING)) {
+            return cursor.next();
         }
     }
 

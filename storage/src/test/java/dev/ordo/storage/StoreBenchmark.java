@@ -25,9 +25,9 @@ final class StoreBenchmark {
     private static final int VEHICLE_COUNT = 50_000;
     private static final int TRANSACTIONS_PER_ENTRY = 20;
     private static final int WARM_UP_SECONDS = 20;
-    private static final int READ_SECONDS = 30;
+    private static final int READ_SECONDS = 120;
     private static final int READ_ROUNDS_PER_SECOND = 4000;
-    private static final int QUEUE_LENGTH = 300_000;
+    private static final int QUEUE_LENGTH = 800_000;
 
     private interface Read {
         void run(Snapshot snapshot, ReadMode mode);
@@ -40,7 +40,7 @@ final class StoreBenchmark {
         }
     }
 
-    private final RocksStore store;
+    private RocksStore store;
     private final SplittableRandom writerRandom = new SplittableRandom(1);
     private long seqno;
     private volatile long bookingCount;
@@ -48,18 +48,23 @@ final class StoreBenchmark {
     private long writtenRowCount;
     private long writerNanos;
 
-    private StoreBenchmark(RocksStore store) {
-        this.store = store;
+    private RocksStore openStore(Path directory, StoreOptions options) {
+        store = RocksStore.open(directory, options);
+        store.advanceDurableLogSeqno(Long.MAX_VALUE);
+        return store;
     }
 
     public static void main(String[] arguments) throws InterruptedException, IOException {
         int entriesPerSecond = Integer.parseInt(arguments[1]) / TRANSACTIONS_PER_ENTRY;
         StoreOptions options = StoreOptions.createDefault(Long.parseLong(arguments[2]) << 20);
-        try (RocksStore store = RocksStore.open(Path.of(arguments[0]), options)) {
-            store.advanceDurableLogSeqno(Long.MAX_VALUE);
-            StoreBenchmark benchmark = new StoreBenchmark(store);
+        Path directory = Path.of(arguments[0]);
+        StoreBenchmark benchmark = new StoreBenchmark();
+        try (RocksStore _ = benchmark.openStore(directory, options)) {
             benchmark.loadSeats();
             benchmark.runWriter("full speed", 100_000, 0);
+        }
+        // The reads start with empty caches, as after a restart.
+        try (RocksStore store = benchmark.openStore(directory, options)) {
             Thread writer = Thread.ofPlatform()
                     .name("writer")
                     .start(() -> benchmark.runWriter(
@@ -85,11 +90,15 @@ final class StoreBenchmark {
         Map<String, Long> nanos = new TreeMap<>();
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                String statistics = Files.readString(thread.resolve("schedstat"));
-                nanos.merge(
-                        Files.readString(thread.resolve("comm")).replaceAll("[#0-9\n]", ""),
-                        Long.parseLong(statistics.substring(0, statistics.indexOf(' '))),
-                        Long::sum);
+                try {
+                    String statistics = Files.readString(thread.resolve("schedstat"));
+                    nanos.merge(
+                            Files.readString(thread.resolve("comm")).replaceAll("[#0-9\n]", ""),
+                            Long.parseLong(statistics.substring(0, statistics.indexOf(' '))),
+                            Long::sum);
+                } catch (IOException _) {
+                    // The thread has ended since it was listed.
+                }
             }
         }
         return nanos;
