@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # Starts one site of a PostgreSQL cluster with quorum replication: the first host is the primary, and a commit waits
 # until a majority has flushed it. Run it as an unprivileged user on every host, on the first one first.
+# Reserve huge pages first (sysctl vm.nr_hugepages=4000): without them, thousands of backends spend their time on
+# page faults.
 # It trusts every client, so use it on a private test network only.
 set -euo pipefail
 usage="usage: postgresql.sh PREFIX DATA_DIRECTORY SITE_NUMBER HOST..."
@@ -18,6 +20,7 @@ unix_socket_directories = ''
 max_connections = 8000
 max_wal_senders = 32
 shared_buffers = 6GB
+huge_pages = on
 max_wal_size = 8GB
 wal_keep_size = 2GB
 checkpoint_timeout = 30min
