@@ -24,7 +24,7 @@ The checker itself was checked on PostgreSQL 15: cycles at READ COMMITTED and RE
 | --- | --- | --- |
 | A full disk ended the process with code 70, in one case after space had been freed | A RocksDB flush that met ENOSPC failed the store for good | The store stalls and resumes, and the site shows `disk_failed` |
 | `OWN_COMMIT`: a restarted site answered a `stale` read without the client's commit, which that very site had acknowledged | `stale` mode needed no lease at all, and a restarted store is behind its log | No table data before the process's first lease |
-| After a power loss, no site started: `ordo.conf` was empty | The site's directory had been copied to its machine minutes before, and nothing had synced it | A starting site syncs its configuration and its files. The test's set-up now syncs too, so no later run confirms this fix |
+| After a power loss, no site started: `ordo.conf` was empty | The site's directory had been copied to its machine minutes before, and nothing had synced it | A starting site syncs its configuration and its files. The test's set-up now syncs too, so those runs did not confirm the fix; [a later one](#a-freshly-copied-directory) did |
 | A site on an old disk answered a `stale` read with "relation does not exist" | Planning ran on the old catalog, before the refusal of table data | Planning errors before the first lease become 57P03 |
 
 The second was found by luck, in the three-site test. Nine-site runs had missed it: the keys move on every 3 s, and a
@@ -60,3 +60,61 @@ passed.
 A wall-clock profile of a site in catch-up refuted the first guess, cold disk reads: `pread` was 3% of the apply thread.
 The thread got 0.37 cores of a machine that was at 6.2 of 8, with 1.2 in the JIT compiler and 2.0 serving clients. In
 run 1 such sites applied 0.3 to 1.5 times the live rate. Refusing logins cheaply during catch-up is the next thing to try.
+
+## Reaching the peak
+
+The runs above had their generators on separate machines, and could not offer the reads: the virtual network costs a
+site's machine 1.5 cores at 9,000 packets a second. The generators now share the sites' machines, and only the recorder
+has its own. That raised three problems.
+
+| Problem | Choice | Rejected, and why |
+| --- | --- | --- |
+| A power loss also kills the machine's generator, whose record the rail checks need | The site is frozen with SIGSTOP, the generator saves its record, and 4 s later the power is cut. Unsynced writes are dropped for about a minute, so the disk is as at the freeze | A journal of each request in the generator, which would cost CPU in every benchmark |
+| The disks hold 8 GB, and the rows grow by 200 MB a minute | Runs of 55 faults in 10 minutes, each from a fresh import of 25 million seats | One run of 20 minutes on fewer seats, in which half of the sales would find their seat taken |
+| The recorder is 2 to 96 ms from the sites, so its time between commits is 500 to 750 ms without a fault | Stalls come from the generators: the p99 of the worst second at the sites that the fault did not hit | |
+
+A seeded shuffle of a fixed set of faults gives each schedule, so that no run lacks a kind. Half of the faults of one site
+hit the usual sequencer, also while it is still recovering.
+
+| Run | Commit | Faults | Result |
+| --- | --- | --- | --- |
+| Seed 1 | `90c9a74` | 55 | The first check reported 903 refusals and two stalls. All were at the two sites that fault 54 had cut off: the partition began 5.6 s late, and the script that matches the probes' gaps to faults looked only 5 s ahead. With that window, the same history passes. The rail checks and `ordo_verify` passed. One generator exited at its start on a 57P03, so generators ran for 89.5% of the time |
+| Single faults | `d6fdbff` | 18 | All checks passed, but the targets were missed; see below |
+| Rolling upgrade | `d9158f9` to `4b63fbe` | 9 | All checks passed, and no update failed at the other sites. The cluster version rose to 2 |
+
+The checks passed while the generators showed three faults that the checks do not count, because 53000 is a legal
+answer and the stalls were under 3 s:
+
+- When four followers died and the quorum moved farther away, admission control took the latency for a queue. It refused
+  36,837 updates in 5 s. Each isolation of the sequencer cost 700 to 4,800 refusals in the same way.
+- One of three isolations of the sequencer stalled commits for 1.23 s, and the loss of sites 3, 4, 6 and 8 for 0.73 s.
+- Under a bridge, 6,600 and 36,500 requests timed out. Part of that was the generator: its 563 connections a site carry
+  the peak only up to a latency of 250 ms. Later runs have 1,200.
+
+The import that these runs started from was copied wrongly to eight sites: one table file differs by site. Those sites
+reported a damaged store and copied the rows, in the single-fault run during its first 30 s.
+
+### A freshly copied directory
+
+Nine directories from `ordo init` were unpacked without a sync and started. About 8 s after two tables had been committed, all
+nine machines lost power. A control file, written beside each directory after the start, was empty afterwards. All sites
+restarted without a suspect disk, and had both tables' rows.
+
+## Datagrams in the emulator
+
+Local clusters had used only TCP. A datagram names its source but not its destination, so the emulator has a UDP port for
+each site, and forwards from the source's port. The accepting site answers to that address without knowing of a proxy.
+
+The first version read a capped link's connections in a fixed order, so one could starve the heartbeats. It now shuffles
+them. `slow-site` found in both versions that a sequencer with slow links was never replaced: the eight healthy sites
+stalled for 2.3 s at a time. `1b88e11` replaces it.
+
+## Overload on real processes
+
+| Design | Result |
+| --- | --- |
+| Links capped at 1.5 Mbit/s, and 160 clients a site that write 1 KB each | No throttle, but a collapse: for 30 s nearly all answers were 25006, 57P03 or 40003. It ended 0.4 s after the cap. `203a26e` did not cure it |
+| 160 clients a site on one row, each replay generating 4,000 rows | Statements ran for over 500 ms, so they were not replayed, and the scenario did not expect their 40001. Sites lost their leases, and answers took up to 4.3 s |
+| The same with 2,000 rows, and 40001 accepted during the overload | Every site throttles, and admits all clients 2 s later. This is `overload` |
+
+With the line that reopens the window removed from `AdmissionControl`, the scenario fails with 288 refusals.
