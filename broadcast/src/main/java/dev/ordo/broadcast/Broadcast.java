@@ -39,6 +39,7 @@ public final class Broadcast {
     private final Election election;
     private final Delivery delivery;
     private final Outbox outbox;
+    private final BatchPacing pacing;
     private final Submissions submissions;
     private final Sequencer sequencer;
     private final Follower follower;
@@ -86,6 +87,7 @@ public final class Broadcast {
         pool = new PayloadPool(site);
         election = new Election(site, peers, log, disk, vote);
         delivery = new Delivery(site, log, disk, listener, recoveredLog);
+        pacing = new BatchPacing(site, peers, log, disk);
         outbox = new Outbox(site, peers, log, election);
         submissions = new Submissions(site, peers, outbox, log, pool, election);
         sequencer = new Sequencer(site, peers, log, disk, pool, election);
@@ -236,12 +238,17 @@ public final class Broadcast {
         if (repair.flush(follower.hasGap())) {
             delayNanos = follower.flush();
         }
-        delayNanos = Math.min(delayNanos, sequencer.flush());
+        delayNanos = Math.min(delayNanos, sequencer.flush(pacing.getFactor()));
         disk.writeEntries();
         stability.flush();
         delayNanos = Math.min(delayNanos, outbox.flush());
         delivery.flush();
         return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
+    }
+
+    /** Returns by how much the caller should multiply its interval between payloads, which is 1 except under heavy load. */
+    public int getIntervalFactor() {
+        return pacing.getFactor();
     }
 
     /** Builds a status report, in a few microseconds. */
@@ -346,6 +353,7 @@ public final class Broadcast {
             sendRequests();
         }
         submissions.runTimers();
+        pacing.runTimers(election.getSequencerId());
         membership.runTimers();
         placement.runTimers(heartbeats.isShuttingDown());
         heartbeats.runTimers(hasRouteChanged);

@@ -31,6 +31,7 @@ final class DiskQueue {
     private List<Entry> unwrittenEntries = new ArrayList<>();
     private long unwrittenBytes;
     private long unsyncedBytes;
+    private long appendedBytes;
     private long lastWriteId;
     private long syncedWriteId;
     private long voteWriteId;
@@ -70,6 +71,12 @@ final class DiskQueue {
     void append(Entry entry) {
         unwrittenEntries.add(entry);
         unwrittenBytes += entry.estimateBytes();
+        appendedBytes += entry.estimateBytes();
+    }
+
+    /** Returns the size of all entries that were appended since the start. */
+    long getAppendedBytes() {
+        return appendedBytes;
     }
 
     /** Forgets that entries from {@code firstSeqno} on are, or will be, durable. The next append overwrites them. */

@@ -56,11 +56,11 @@ final class Sequencer {
     }
 
     /** Orders the payloads that are ready. Returns the nanoseconds until it should be called again. */
-    long flush() {
+    long flush(int intervalFactor) {
         if (!isOrdering()) {
             return Long.MAX_VALUE;
         }
-        long remainingNanos = site.settings.coalescingNanos() - site.getNanosSince(assignedNanos);
+        long remainingNanos = site.settings.coalescingNanos() * intervalFactor - site.getNanosSince(assignedNanos);
         if (remainingNanos > 0) {
             return remainingNanos;
         }

@@ -23,7 +23,7 @@ public interface Scheduler {
 
     /**
      * Runs task, which submits payloads, about intervalNanos after its previous run at previousNanos. An implementation
-     * may run it beside the other tasks, and up to half an interval early or late, so that the payloads share packets
+     * may run it beside the other tasks, half an interval early, or later, so that the payloads share packets
      * with other messages. The caller schedules it again only once it has started.
      */
     default void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {

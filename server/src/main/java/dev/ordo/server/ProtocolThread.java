@@ -151,7 +151,7 @@ final class ProtocolThread implements AutoCloseable {
         queueFlush();
     }
 
-    private boolean runBatchIfDue() {
+    private boolean runBatchIfDue(int intervalFactor) {
         boolean sendsAcks = hasDiskEvent;
         hasDiskEvent = false;
         long nowNanos = System.nanoTime();
@@ -160,19 +160,22 @@ final class ProtocolThread implements AutoCloseable {
             isPollingForBatch = false; // Before the read below, so that a request is either seen or posts a wake-up.
         }
         BatchRequest request = batchRequest;
-        if (request == null
-                || !(isOverdue || (sendsAcks && nowNanos - request.previousNanos() >= request.intervalNanos() / 2))) {
+        if (request == null) {
+            return false;
+        }
+        long intervalNanos = request.intervalNanos() * intervalFactor;
+        if (!isOverdue && !(sendsAcks && nowNanos - request.previousNanos() >= intervalNanos / 2)) {
             return false;
         }
         batchRequest = null;
-        batchDeadlineNanos = nowNanos + request.intervalNanos() * 3 / 2;
+        batchDeadlineNanos = nowNanos + intervalNanos * 3 / 2;
         isPollingForBatch = true;
         request.task().run();
         return true;
     }
 
     private void prepareFlush(Broadcast core) {
-        if (runBatchIfDue()) {
+        if (runBatchIfDue(core.getIntervalFactor())) {
             // The batch has posted its payloads. They must precede the flush, to leave together with the acks.
             eventLoop.execute(() -> runGuarded(this::flushBroadcast));
         } else {

@@ -21,6 +21,23 @@ class TrafficScenarioTest {
     }
 
     @Test
+    void lengthensIntervalsUnderHeavyLoadOnlyOnLongLinks() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), MILLISECOND, 14_000).startSites();
+        int sequencerId = scenario.cluster.findSequencerId();
+        int followerId = scenario.getSiteIdsExcept(sequencerId)[0];
+        // The sequencer commits in 50 or 62 ms, which allows 3 ms. In each interval it sends seqnos, then an ack.
+        assertThat(countTransmissionsInSecond(scenario, sequencerId, followerId))
+                .isBetween(600L, 900L);
+
+        scenario.network.setDelay(1, 2, MILLISECOND);
+        scenario.network.setDelay(1, 3, MILLISECOND);
+        scenario.network.setDelay(2, 3, MILLISECOND);
+        scenario.loop.runFor(SECOND);
+        assertThat(countTransmissionsInSecond(scenario, sequencerId, followerId))
+                .isGreaterThan(1500);
+    }
+
+    @Test
     void fetchesPayloadThatSequencerLostFromNearPeer() {
         Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), MILLISECOND, 100).startSites();
         Runnable fault = () -> {

@@ -107,7 +107,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     public static final Setting<Duration> ACK_INTERVAL = define(
             "broadcast.ack_interval",
             "1ms",
-            "The least time between two acks, or two seqno assignments. A longer one saves CPU and adds latency.",
+            "The least time between two seqno assignments, which pace the acks. A longer one saves CPU and adds latency.",
             text -> parseDuration(text, Duration.ZERO));
     public static final Setting<Boolean> RELAY_PAYLOADS = define(
             "broadcast.relay_payloads",
@@ -117,7 +117,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     public static final Setting<Duration> BATCH_INTERVAL = define(
             "engine.batch_interval",
             "1ms",
-            "The least time between two of this site's batches. A longer one saves CPU and adds latency.",
+            "The usual time between two of this site's batches. A longer one saves CPU and adds latency.",
             text -> parseDuration(text, Duration.ZERO));
     public static final Setting<Boolean> EARLY_ABORT = define(
             "engine.early_abort",
