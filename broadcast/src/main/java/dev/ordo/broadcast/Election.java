@@ -106,7 +106,7 @@ final class Election {
                 || (sequencerId != 0 && peers.get(sequencerId).isAlive());
     }
 
-    /** Returns whether the peer is connected, and is not unresponsive while a majority is responsive. */
+    /** Returns whether the peer is connected, and is not unresponsive while a majority answers on time. */
     boolean isAvailable(Peer peer) {
         return peer.isConnected && !isSuspected(peer);
     }
@@ -278,8 +278,13 @@ final class Election {
         } else if (site.getNanosSince(majorityNanos) >= RESIGNATION_TIMEOUTS * site.failureTimeoutNanos) {
             resign();
         }
-        if (role == Role.CANDIDATE && reason != View.Reason.FORCED && !canStillWin()) {
-            role = Role.FOLLOWER;
+        Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
+        if (role == Role.CANDIDATE && reason != View.Reason.FORCED) {
+            if (isFirstCampaignOverdue() && outranksRivals(candidacy)) {
+                campaign(vote.view() + 1, reason); // The votes are split, and the pre-votes still hold.
+            } else if (!canStillWin()) {
+                role = Role.FOLLOWER;
+            }
         }
         if (!isEligible) {
             ineligibleNanos = site.getNowNanos();
@@ -288,7 +293,7 @@ final class Election {
         boolean isRankKnown = site.getNanosSince(ineligibleNanos) >= site.failureTimeoutNanos / 2
                 || log.isMajority(SiteSet.of(site.id));
         if (isEligible && isRankKnown && seeksSequencer() && hasPreVotes()) {
-            campaignInTurn(new Candidacy(log.getLastPosition(), placementCostMillis, site.id));
+            campaignInTurn(candidacy);
         } else {
             preVotedNanos = 0;
         }
@@ -305,7 +310,8 @@ final class Election {
 
     /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */
     private boolean isSuspected(Peer peer) {
-        return !peer.isResponsive() && log.isMajority(peers.selectWithSelf(Peer::isResponsive));
+        return !peer.isResponsive()
+                && log.isMajority(peers.selectWithSelf(other -> other.isPrompt() && other.isResponsive()));
     }
 
     private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
@@ -342,10 +348,25 @@ final class Election {
     private boolean hasDeclined(Peer peer) {
         SiteReport.Standing standing = peer.getStanding();
         return standing.view() == vote.view()
-                && (standing.role() == Role.CANDIDATE
-                        || (standing.seeksSequencer()
-                                && vote.view() == decidedView + 1
-                                && site.getNanosSince(viewEnteredNanos) > site.failureTimeoutNanos / 2));
+                && (standing.role() == Role.CANDIDATE || (standing.seeksSequencer() && isFirstCampaignOverdue()));
+    }
+
+    /** Returns whether this is the first election since the last sequencer, and its votes have had time to arrive. */
+    private boolean isFirstCampaignOverdue() {
+        return vote.view() == decidedView + 1
+                && disk.isVoteDurable()
+                && site.getNanosSince(viewEnteredNanos) > site.failureTimeoutNanos / 2;
+    }
+
+    /** Returns whether other sites campaign in this view too, and all of them rank lower. */
+    private boolean outranksRivals(Candidacy own) {
+        long rivalSet = peers.select(peer -> isAvailable(peer)
+                && peer.getStanding().view() == vote.view()
+                && peer.getStanding().role() == Role.CANDIDATE);
+        long betterSet = peers.select(peer -> Candidacy.BEST_FIRST.compare(
+                        new Candidacy(peer.lastPosition, peer.report.placementCostMillis(), peer.id), own)
+                < 0);
+        return rivalSet != SiteSet.EMPTY && (rivalSet & betterSet) == SiteSet.EMPTY;
     }
 
     private boolean hasPreVotes() {

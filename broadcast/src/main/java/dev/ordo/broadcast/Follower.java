@@ -5,6 +5,7 @@ import dev.ordo.broadcast.Message.MissingPayload;
 import dev.ordo.broadcast.Message.Order;
 import dev.ordo.broadcast.Message.OrderItem;
 import dev.ordo.broadcast.Message.PayloadId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's side of ordering: it joins the sequencer's assignments with the origins' payloads, and appends the
- * entries. It asks the nearest peer for a late payload. Any other gap is left to {@link LogRepair}.
+ * entries. It asks the nearest peer for a late payload, and then the sequencer. Any other gap is left to {@link LogRepair}.
  */
 final class Follower {
     /** An allowance for the memory of one buffered {@link PayloadId}. */
     private static final int REFERENCE_BYTES = 128;
 
     private record BufferedOrder(Order order, long receivedNanos, long byteCount) {}
+
+    /** A request to another site than the sequencer. */
+    private record NearRequest(List<MissingPayload> payloads, Peer peer, long deadlineNanos) {}
 
     private final LocalSite site;
     private final ReplicatedLog log;
@@ -30,6 +34,7 @@ final class Follower {
     /** The assignments of {@link #bufferedView} that are not yet in the log, by first seqno. */
     private final TreeMap<Long, BufferedOrder> orders = new TreeMap<>();
 
+    private final ArrayDeque<NearRequest> nearRequests = new ArrayDeque<>();
     private long bufferedView;
     private long bufferedBytes;
     /** Missing payloads up to this seqno have been requested. */
@@ -86,6 +91,7 @@ final class Follower {
     /** Appends the entries that are complete. Returns the nanoseconds until it should be called again. */
     long flush() {
         dropOrdersOfOldView();
+        repeatOverdueRequests();
         awaitedId = null;
         if (orders.isEmpty() || election.suspectsSequencer()) {
             return Long.MAX_VALUE;
@@ -120,6 +126,7 @@ final class Follower {
         if (bufferedView != election.getView()) {
             bufferedView = election.getView();
             orders.clear();
+            nearRequests.clear();
             pool.forgetOrdered();
             bufferedBytes = 0;
             requestedSeqno = 0;
@@ -152,8 +159,35 @@ final class Follower {
             }
         }
         if (!missingPayloads.isEmpty() && election.getSequencerId() != 0) {
-            fetcher.requestPayloads(missingPayloads, election.getSequencerId());
+            Peer asked = fetcher.requestPayloads(missingPayloads, election.getSequencerId());
+            if (asked.id != election.getSequencerId()) {
+                long deadlineNanos = site.getNowNanos() + asked.estimateRoundTripNanos() + 4 * fetcher.timeoutNanos;
+                nearRequests.add(new NearRequest(missingPayloads, asked, deadlineNanos));
+            }
         }
         return delayNanos;
+    }
+
+    /** The near peer may have failed together with the origin. If it is heard again, its answer is only queued. */
+    private void repeatOverdueRequests() {
+        while (!nearRequests.isEmpty()
+                && site.getNowNanos() >= nearRequests.getFirst().deadlineNanos()) {
+            NearRequest request = nearRequests.getFirst();
+            boolean isAlive = request.peer().heardNanos >= request.deadlineNanos();
+            if (!isAlive
+                    && site.getNanosSince(request.peer().heardNanos)
+                            < site.settings.getHeartbeatIntervalNanos() * 3 / 2) {
+                return;
+            }
+            nearRequests.removeFirst();
+            List<MissingPayload> payloads = request.payloads().stream()
+                    .filter(missing -> missing.seqno() > log.getLastSeqno()
+                            && pool.find(missing.id()) == null
+                            && !pool.isQueued(missing.id()))
+                    .toList();
+            if (!isAlive && !payloads.isEmpty() && election.getSequencerId() != 0) {
+                fetcher.sendRequest(payloads, election.getSequencerId());
+            }
+        }
     }
 }

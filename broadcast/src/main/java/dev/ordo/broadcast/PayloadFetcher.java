@@ -20,8 +20,8 @@ final class PayloadFetcher {
         this.timeoutNanos = site.failureTimeoutNanos / 80;
     }
 
-    /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. */
-    void requestPayloads(List<MissingPayload> payloads, int holderId) {
+    /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. Returns whom it asked. */
+    Peer requestPayloads(List<MissingPayload> payloads, int holderId) {
         long originSet = SiteSet.EMPTY;
         for (MissingPayload missing : payloads) {
             originSet |= SiteSet.of(missing.id().originSiteId());
@@ -36,7 +36,12 @@ final class PayloadFetcher {
                 nearest = peer;
             }
         }
+        sendRequest(payloads, nearest.id);
+        return nearest;
+    }
+
+    void sendRequest(List<MissingPayload> payloads, int siteId) {
         site.requestedPayloadCount += payloads.size();
-        peers.send(nearest, Channel.CONTROL, new PayloadRequest(site.id, payloads));
+        peers.send(peers.get(siteId), Channel.CONTROL, new PayloadRequest(site.id, payloads));
     }
 }

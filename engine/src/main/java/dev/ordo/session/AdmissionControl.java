@@ -38,6 +38,12 @@ final class AdmissionControl {
     /** The window opens fully after this long without excess delay or refusals. */
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A pause of this length in the order, as in a view change, leaves a backlog that is no sign of overload. */
+    private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Throttling does not start for this long after such a stall. As long again must pass before the next exemption. */
+    private static final long STALL_EXEMPTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     /** Latency up to this much above the base is not taken for queueing: a new sequencer can add it. */
     private static final double LATENCY_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -82,6 +88,10 @@ final class AdmissionControl {
     /** The first interval whose completion rate reflects the current overload. */
     private long firstRateInterval;
 
+    /** When an entry was last published, or no transaction was in flight. */
+    private long lastProgressNanos;
+
+    private long exemptionEndNanos;
     private int excessIntervalCount;
     private int steepIntervalCount;
     private double lastDelayNanos;
@@ -95,6 +105,8 @@ final class AdmissionControl {
         this.counters = counters;
         this.intervalStartNanos = scheduler.getNanoTime();
         this.headroom = new CatchUpHeadroom(counters, TARGET_DELAY_NANOS, intervalStartNanos);
+        this.lastProgressNanos = intervalStartNanos;
+        this.exemptionEndNanos = intervalStartNanos - STALL_EXEMPTION_NANOS;
         this.lastCongestionNanos = intervalStartNanos - RECOVERY_NANOS;
     }
 
@@ -128,18 +140,25 @@ final class AdmissionControl {
         minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     }
 
+    /** Closes the window after a commit has timed out although a majority is connected, as on congested links. */
+    void handleCongestionTimeout(long nowNanos) {
+        window = Math.min(window, minWindow);
+        lastCongestionNanos = nowNanos;
+    }
+
     /** Notes how long a uniformly delivered entry waited for the apply thread. */
     void handleApplyDelay(long delayNanos) {
         minApplyDelayNanos = Math.min(minApplyDelayNanos, delayNanos);
     }
 
-    void tick(long nowNanos) {
+    void tick(boolean hasLease, long nowNanos) {
         long elapsedNanos = nowNanos - intervalStartNanos;
         if (elapsedNanos < INTERVAL_NANOS) {
             return;
         }
         completedCounts[(int) (intervalCount % RATE_INTERVAL_COUNT)] = completedCount;
         intervalDurations[(int) (intervalCount++ % RATE_INTERVAL_COUNT)] = elapsedNanos;
+        detectStall(nowNanos);
         if (minApplyDelayNanos != Long.MAX_VALUE) {
             long pressureDelayNanos = (long) (store.getWritePressure() / TARGET_WRITE_PRESSURE * TARGET_DELAY_NANOS);
             localDelayNanos = Math.max(minApplyDelayNanos, pressureDelayNanos);
@@ -151,7 +170,8 @@ final class AdmissionControl {
             adjustWindow(majorityDelayNanos, nowNanos);
         }
         long refusalCount = counters.overloadRefusals.sum();
-        if (refusalCount != lastRefusalCount) {
+        // Without a lease, clients wait or are refused elsewhere, and would all return to an open window at once.
+        if (refusalCount != lastRefusalCount || (window < MAX_WINDOW && !hasLease)) {
             lastRefusalCount = refusalCount;
             lastCongestionNanos = nowNanos;
         } else if (nowNanos - lastCongestionNanos >= RECOVERY_NANOS) {
@@ -163,6 +183,16 @@ final class AdmissionControl {
         minLatencyNanos = Long.MAX_VALUE;
 
         completedCount = 0;
+    }
+
+    private void detectStall(long nowNanos) {
+        if (minApplyDelayNanos == Long.MAX_VALUE && inFlightCount.get() > 0) {
+            return;
+        }
+        if (nowNanos - lastProgressNanos >= MIN_STALL_NANOS && nowNanos - exemptionEndNanos >= STALL_EXEMPTION_NANOS) {
+            exemptionEndNanos = nowNanos + STALL_EXEMPTION_NANOS;
+        }
+        lastProgressNanos = nowNanos;
     }
 
     /** Minimums over the interval tell a standing queue from a burst, such as the one after a pause. */
@@ -179,7 +209,8 @@ final class AdmissionControl {
         }
         double delayNanos = Math.max(applyDelayNanos, latencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
         boolean isThrottling = nowNanos - lastCongestionNanos < RECOVERY_NANOS;
-        if (isQueueStanding(delayNanos) || (isThrottling && delayNanos > TARGET_DELAY_NANOS)) {
+        boolean isExempt = nowNanos - exemptionEndNanos < 0;
+        if ((isQueueStanding(delayNanos) && !isExempt) || (isThrottling && delayNanos > TARGET_DELAY_NANOS)) {
             lastCongestionNanos = nowNanos;
         }
         if (!isThrottling) {
@@ -188,7 +219,12 @@ final class AdmissionControl {
         if (nowNanos - lastCongestionNanos < RECOVERY_NANOS) {
             double allowedNanos =
                     Math.max(latencyNanos - delayNanos + TARGET_DELAY_NANOS, latencyNanos * MIN_WINDOW_FACTOR);
-            double rateWindow = getCompletionsPerNano() * allowedNanos;
+            double completionsPerNano = getCompletionsPerNano(RATE_INTERVAL_COUNT);
+            if (delayNanos < TARGET_DELAY_NANOS / 4) {
+                // Without a queue the window is the bottleneck, and the long average would take seconds to open it.
+                completionsPerNano = Math.max(completionsPerNano, getCompletionsPerNano(STEEP_INTERVAL_COUNT));
+            }
+            double rateWindow = completionsPerNano * allowedNanos;
             if (majorityDelayNanos > SEVERE_DELAY_NANOS) {
                 minWindow = MIN_SEVERE_WINDOW;
             } else if (majorityDelayNanos < TARGET_DELAY_NANOS) {
@@ -198,10 +234,10 @@ final class AdmissionControl {
         }
     }
 
-    private double getCompletionsPerNano() {
+    private double getCompletionsPerNano(int averagedCount) {
         long count = 0;
         long durationNanos = 0;
-        for (long interval = Math.max(firstRateInterval, intervalCount - RATE_INTERVAL_COUNT);
+        for (long interval = Math.max(firstRateInterval, intervalCount - averagedCount);
                 interval < intervalCount;
                 interval++) {
             count += completedCounts[(int) (interval % RATE_INTERVAL_COUNT)];

@@ -184,8 +184,12 @@ final class Committer {
                     handleOutcome(applied.seqno(), applied.outcome());
                 }
                 case Submitter.Dropped _ -> abandon(createDroppedError());
-                case Submitter.TimedOut _ ->
+                case Submitter.TimedOut _ -> {
+                    if (site.cluster.hasMajority()) {
+                        site.admission.handleCongestionTimeout(site.scheduler.getNanoTime());
+                    }
                     abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
+                }
             }
         }
 

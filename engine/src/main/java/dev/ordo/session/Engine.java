@@ -306,7 +306,7 @@ public final class Engine implements AutoCloseable {
         site.lease.tick(nowNanos);
         site.progress.tick(nowNanos);
         site.attachments.tick(nowNanos);
-        site.admission.tick(nowNanos);
+        site.admission.tick(site.lease.isUsable(), nowNanos);
         site.claims.tick(nowNanos);
         site.turns.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);

@@ -6,7 +6,6 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -63,16 +62,17 @@ final class PeerProgress {
         reportNanosBySite[siteId] = nowNanos;
     }
 
-    /** Returns the delay of the slowest site of the fastest majority, among the sites that report. */
+    /**
+     * Returns the delay of the slowest site of the fastest majority of the sites that report. Failed sites do not count:
+     * otherwise four failures would hold the cluster to the pace of any survivor that is still catching up.
+     */
     long getMajorityDelayNanos(long nowNanos) {
-        List<Cluster.Site> sites = cluster.getSites();
-        return sites.stream()
+        long[] delaysNanos = cluster.getSites().stream()
                 .filter(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
                 .mapToLong(site -> delayNanosBySite[site.id()])
                 .sorted()
-                .limit(sites.size() / 2 + 1)
-                .max()
-                .orElse(0);
+                .toArray();
+        return delaysNanos.length == 0 ? 0 : delaysNanos[delaysNanos.length / 2];
     }
 
     /**

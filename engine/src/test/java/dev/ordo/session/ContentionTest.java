@@ -213,6 +213,49 @@ class ContentionTest {
         assertThat(offerUpdates(1, Duration.ofSeconds(3)).refusalCounts).containsOnly(0);
     }
 
+    /** The backlog is ordered at once, so its apply delay grows although the cluster is not overloaded. */
+    @Test
+    void refusesNothingAfterAViewChange() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 150_000);
+        offerUpdates(1, Duration.ofSeconds(1));
+        cluster.getSites().forEach(site -> site.isWithoutSequencer = true);
+        cluster.schedule(
+                Duration.ofMillis(800).toNanos(),
+                () -> cluster.getSites().forEach(site -> site.isWithoutSequencer = false));
+
+        assertThat(offerUpdates(1, Duration.ofSeconds(4)).refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void opensTheWindowSoonAfterASlowdown() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 2_000_000);
+        offerUpdates(8, Duration.ofSeconds(8));
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 0);
+        Results opening = offerUpdates(8, Duration.ofMillis(1200));
+
+        assertThat(opening.refusalCounts[0]).isPositive();
+        assertThat(offerUpdates(8, Duration.ofMillis(500)).refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void ignoresASlowSiteInABareMajority() {
+        VirtualCluster fiveSites = new VirtualCluster(5);
+        TestClient client = fiveSites.connect(1);
+        client.run("CREATE TABLE sales (id int PRIMARY KEY)");
+        fiveSites.getSite(3).applyNanosPerMessage = 1_000_000;
+        fiveSites.getSite(4).setCutOff(true);
+        fiveSites.getSite(5).setCutOff(true);
+
+        for (int id = 0; id < 6000; id++) {
+            client.execute("INSERT INTO sales VALUES ($1)", id);
+            Futures.whenDone(client.startCommit(), _ -> {});
+            fiveSites.runFor(Duration.ofNanos(500_000));
+        }
+
+        assertThat(fiveSites.getSite(1).engine.getStatistics().overloadRefusalCount())
+                .isZero();
+    }
+
     @Test
     void keepsAFastSiteAtThePaceOfTheMajority() {
         cluster.getSite(2).applyNanosPerMessage = 400_000;

@@ -88,6 +88,39 @@ class LatencyScenarioTest {
         assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
     }
 
+    /** The logs then differ, and are repaired during the pre-vote. With these seeds, two sites campaign at once. */
+    @ParameterizedTest
+    @ValueSource(longs = {6, 20, 183})
+    void failsOverWithinOneSecondWhenLinksFailOneByOne(long seed) {
+        Scenario scenario = startBusyScenario(seed);
+        long spreadNanos = scenario.loop.random.nextLong(1, 300 * MILLISECOND);
+        Runnable fault = () -> IntStream.rangeClosed(2, 9).forEach(siteId -> {
+            scenario.loop.schedule(
+                    scenario.loop.random.nextLong(spreadNanos), () -> scenario.network.cutOneWay(1, siteId));
+            scenario.loop.schedule(
+                    scenario.loop.random.nextLong(spreadNanos), () -> scenario.network.cutOneWay(siteId, 1));
+        });
+        assertThat(scenario.measureWorstLatencyMillis(fault, 2 * SECOND, scenario.getSiteIdsExcept(1)))
+                .isLessThan(1000);
+    }
+
+    @Test
+    void fetchesLastPayloadsOfCrashedSitesFromSequencer() {
+        Scenario scenario = startBusyScenario(1);
+        // Site 9 loses its three nearest peers, and every entry needs its ack.
+        Runnable fault = () -> IntStream.of(2, 6, 7, 8).forEach(siteId -> scenario.cluster.crash(siteId, 0));
+        assertThat(scenario.measureWorstLatencyMillis(fault, 2 * SECOND, 1, 3, 4, 5, 9))
+                .isLessThan(400);
+    }
+
+    private static Scenario startBusyScenario(long seed) {
+        Scenario scenario = new Scenario(seed, ClusterOptions.createDefault(9), 2 * MILLISECOND, 20);
+        scenario.cluster.startAll();
+        scenario.awaitActive(scenario.getRunningSiteIds());
+        scenario.loop.runFor(900 * MILLISECOND + scenario.loop.random.nextLong(50 * MILLISECOND));
+        return scenario;
+    }
+
     @Test
     void handsOverOnShutdownWithoutTimeout() {
         Scenario scenario = Scenario.start(9);
