@@ -39,6 +39,30 @@ One impaired site in `peak`, before the majority's delay was added; the range of
 | 500 ms further away | 78 to 150 |
 | Running 10% of the time | 101 to 163 |
 
+### Lagging sites, failovers and expensive transactions
+
+A cluster that admits exactly its majority's capacity leaves nothing for a site that is behind. These cases are in virtual
+time, with three sites that can apply 2,000 updates a second, at three times that load, for 12 s.
+
+| Case | Before | With headroom |
+| --- | --- | --- |
+| One site is 10% slower: commits by site | 9,940, 9,915, 1,045; that site's answers took up to 1.4 s | 8,683, 8,672, 4,002; up to 0.4 s |
+| One site restarts 2 s behind | It stays behind; the others commit 23,398 | It serves again; the others commit 19,648 |
+
+Headroom needs the capacity, and the apply thread's utilization would miss a bottleneck elsewhere. So each site remembers
+the cluster's commit rate from the last time that the majority had a standing queue, and lets the slowest site's delay
+count only down to 75% of that rate. It forgets the rate after 8 s, to probe again. The slower site gets 19% of the
+commits, not a third, because it still sees more delay than the others. A much slower site costs an overloaded cluster up
+to a quarter of its throughput for nothing. The starved machines above, whose cores went to refusing, were not measured again.
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| With 10 ms of apply time a transaction, answers took 2.1 to 2.5 s | The least window, 64 at each site, is itself a queue of 2 s | It falls to 2 when the majority's delay passes 800 ms. A threshold of 400 ms would have refused parallel bulk loads |
+| 700 to 4,800 refusals after a failover at the peak, on nine machines | The backlog becomes stable at once, so its apply delay grows steeply. The earlier test had modelled a delay that shrinks | No onset for 1.5 s after the order has stalled for 250 ms |
+| 36,837 refusals after four followers were killed | Probably a survivor that was still catching up, and had become part of every majority. Reproduced only in virtual time | The majority is taken of the sites that report |
+| On capped links, 30 s of 25006 and 40003 but no 53000 | Without a lease nothing was refused as overload, so the window opened, and all clients returned at once | A timeout beside a majority closes the window, and it stays closed without a lease |
+| The window then took seconds to open | The rate is averaged over a second | Without a queue, the last 150 ms count if they are higher: 0.9 s from 2 to 8,000 a second |
+
 ## Early abort
 
 A changed row does not doom a transaction, since its client may have seen another column. So the origin tries the replay

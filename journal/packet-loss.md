@@ -72,4 +72,5 @@ a busy machine:
 | as it is | 9.5, 9.2 | 2.7, 2.9 | 18, 19 |
 | moved | 7.9, 13.2 | 2.6, 3.1 | 211, 327 |
 
-It saved nothing, and the reordering caused requests, so it was dropped. The cause of the resignations is not known.
+It saved nothing, and the reordering caused requests, so it was dropped. [Failover](failover.md#needless-view-changes) has the
+likely cause of the resignations.

@@ -1,0 +1,109 @@
+# Availability under overlapping faults
+
+## Problem
+
+Fault runs on nine machines found refusals and unknown outcomes at connected sites, and stalls of up to 2.9 s. The random
+simulation had not: it accepts any refusal during its faults, and measures no stall. So `AvailabilitySimulation` came
+first. It has nine sites, the rail delays, and an oracle that says from the injected faults which sites are connected.
+
+All figures here are in simulated time unless they say otherwise. A "wait" includes the commit latency, up to 127 ms.
+
+## Refusals at a connected site
+
+| Cause | Fix |
+| --- | --- |
+| A barrier or an attach returned after the lease had expired, or was dropped | The gate repeats until all conditions hold at once |
+| The lease expired between the gate and the statement | Statements wait from 100 ms before its end. The check itself is unchanged |
+| The grace period of 1 s ended inside a long view change | It is 3 s while the site reaches a majority |
+| An update in `stale` mode did not wait at all | It waits while the site reaches a majority |
+| A first statement that ran for seconds left its commit a timeout of 200 ms | Only waits count against the limit |
+
+Rejected: letting a statement run because the lease was valid when it arrived. That keeps P3, but a pause between the
+gate and the snapshot would then give an unmarked answer on an old lease.
+
+## The wait for a failed site's lease
+
+A commit of a client that spans sites waits until 1.53 s after its origin applied the other site's last lease message. A
+dead sequencer's last message is ordered by its successor, so the failover and the lease added up.
+
+| Option | Verdict |
+| --- | --- |
+| The time at which the payload arrived | Unknown at a site that the dead one did not reach |
+| The wall clock in the message | It jumps |
+| A send time in the progress reports | They take no relay, and the last lease may follow the last report |
+| The origin's monotonic time in the message, compared with its earlier messages | Chosen. It needs only the clock rates that leases assume already, and cluster version 2 |
+
+Only messages of the preceding 1.5 s are compared. An unbounded chain would be tighter, but a clock that once stood still
+would then shorten the wait for minutes.
+
+Lease messages also name a seqno that their origin has applied, which now counts as a progress report. Before, each such
+commit across a relay waited for the whole lease.
+
+With these changes alone, 300 seeds of three faults gave a p90 of the longest wait of 1,762 ms instead of 2,149, and no
+seed with a refusal instead of 3.
+
+## Stalls
+
+Each row was found by reading the worst seeds, or by a run on nine machines.
+
+| Case | Cause | Fix | Longest wait |
+| --- | --- | --- | --- |
+| The sequencer's links are slow or congested | Any frame counted as a sign of life | Followers watch the age of its echo, and hold its assignments back while they suspect it | 5,170 to 1,035 ms |
+| The only bridge is rejoining | Only links to voting sites counted. With an empty disk the stall never ended | Any voter's link counts, and relays suffice if no site has better | Under 1,000 ms |
+| A partition with a bridge | Lost payloads waited for the 400 ms timer, and a log request to a cut peer for 800 ms | Both are repeated when the route changes | Median 957 to 717 ms |
+| The sequencer's links fail one by one | Logs were repaired during the pre-vote, so two sites each ranked first | The better rival campaigns again after 200 ms | 1,284 to 994 ms |
+| Four followers crash | Their last payloads were requested from one of them | The sequencer is asked when that peer is silent | 625 to 340 ms |
+
+Six smaller changes went in together, and cut the worst of 1,000 seeds with three faults from 3,189 to 1,979 ms, and
+their p99 from 1,697 to 1,483 ms. The 3,189 itself was a site three links from the sequencer, which the oracle now excludes.
+
+- A link stays down for 250 ms. A late relayed report had brought it up again, so one failure counted as flapping.
+- A slow site is no relay, no source of entries and no rival in an election.
+- A site with an unsynced write of 200 ms ranks last.
+- The first failed election is followed by the plain turns, without the random delay.
+- A candidate gives up when the sites that it needs seek a sequencer again.
+- A repair leaves a source whose echoes are late.
+
+Tried without gain: a shorter wait for the ranks after a site was ineligible only briefly. It split more votes.
+
+Two faults in a row still cost two failovers, about 1.4 s. A shorter failure timeout would cut that, at the price of view
+changes on busy machines.
+
+## Needless view changes
+
+The sequencer resigned when it had heard no majority for 400 ms, also if its peers had only paused. It did so because
+nothing else removed a sequencer that sends but cannot receive. The followers' echo rule now does, so it waits 1.6 s.
+
+The resignations during bulk loads have a second candidate cause. Netty 4.2 runs an event loop's tasks for up to a second
+before it reads a socket again, so a protocol thread with a full queue ran its timers and heard nobody. That limit is now
+2 ms. Neither cause was confirmed on the original machines.
+
+The echo rule first required only that a majority was less than 450 ms late. On three sites with equally congested links
+it then deposed sequencers in turn, so the majority must now be on time.
+
+## Congestion collapse
+
+With every link's bandwidth halved below the load for one second, the cluster never recovered, even at a load of 50%. Late
+payloads were requested after 5 ms, fetched again by log repair after 100 ms, and resubmitted every 400 ms. The table gives
+the share of the offered payloads that committed in the next 10 s, at nine sites and a load of 50%; over 100% includes the
+backlog.
+
+| Version | Payloads up to 2 KB | 20 KB | 100 KB |
+| --- | --- | --- | --- |
+| Before | 8% | 9% | 15% |
+| No request while the origin's last payload came late; a timeout that allows for 1 Mbit/s | 106% | 49% | 21% |
+| That state outlasts a payload that is on time | 105% | 110% | 23% |
+| The first resubmission is only the last payload | | | 31% |
+| The state lasts longer after a large payload | 106% | 110% | 98% |
+
+At a load of 80%, payloads of 100 KB, which take half a second each on such a link, reach only 48%. On real processes with
+links of 1.5 Mbit/s, the first burst still costs the leases and up to three view changes before admission control holds.
+
+Asking the sequencer whenever a near peer's answer was late brought the collapse back, because all copies then share the
+sequencer's links. Hence the condition that the peer is silent.
+
+## Audit
+
+The module was read against the invariant, the model and the design's traps, with no finding against safety. None of the
+changes above touches a rule of the model: they decide only when a site campaigns, appends or asks. One leak was fixed: a
+removed site could still fetch payloads, and request a handover or a configuration.
