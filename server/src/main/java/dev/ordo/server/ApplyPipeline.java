@@ -71,7 +71,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         this.store = store;
         this.publicationListener = publicationListener;
         this.stateTransferStarter = stateTransferStarter;
-        decodeThread = threads.createThread("decode");
+        decodeThread = threads.createCommitPathThread("decode");
         prefetchThreads = new ThreadPoolExecutor(
                 prefetchThreadCount,
                 prefetchThreadCount,
@@ -80,7 +80,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 new ArrayBlockingQueue<>(MAX_PREFETCH_TASKS),
                 threads.createFactory("prefetch"),
                 new ThreadPoolExecutor.DiscardPolicy());
-        applyThread = threads.createThread("apply");
+        applyThread = threads.createCommitPathThread("apply");
         applyThread.execute(this::applyEntries);
     }
 

@@ -92,7 +92,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.storeFailure = storeFailure;
         this.broadcast = broadcast;
         this.syncLatencyRecorder = syncLatencyRecorder;
-        writerThread = threads.createThread("log-writer");
+        writerThread = threads.createCommitPathThread("log-writer");
         readerThread = threads.createThread("log-reader");
         spareFileThread = threads.createThread("log-spare");
     }

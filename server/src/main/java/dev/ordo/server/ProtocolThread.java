@@ -54,7 +54,7 @@ final class ProtocolThread implements AutoCloseable {
         this.threads = threads;
         eventLoop = new SingleThreadIoEventLoop(
                 null,
-                threads.createFactory("protocol"),
+                threads.createCommitPathFactory("protocol"),
                 NioIoHandler.newFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),

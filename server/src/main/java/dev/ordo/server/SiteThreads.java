@@ -27,6 +27,19 @@ final class SiteThreads {
                 .build();
     }
 
+    /** For a thread that all commits pass through. On a busy machine, its wait for a core limits the site's throughput. */
+    ThreadFactory createCommitPathFactory(String name) {
+        ThreadFactory factory = createFactory(name);
+        return task -> factory.newThread(() -> {
+            ThreadPriority.raisePriority();
+            task.run();
+        });
+    }
+
+    ExecutorService createCommitPathThread(String name) {
+        return Executors.newSingleThreadExecutor(createCommitPathFactory(name));
+    }
+
     ExecutorService createThread(String name) {
         return Executors.newSingleThreadExecutor(createFactory(name));
     }

@@ -1,14 +1,13 @@
 package dev.ordo.storage;
 
+import static dev.ordo.storage.CLibrary.callFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 
 /** Allocates native memory for random access. {@link Arena#allocate} would touch all of it, in small pages. */
 @SuppressWarnings("restricted") // The launcher enables native access.
@@ -36,15 +35,5 @@ final class HugePages {
                 MADV_HUGEPAGE);
         return memory.reinterpret(
                 sizeBytes, arena, address -> callFunction("free", FunctionDescriptor.ofVoid(ADDRESS), address));
-    }
-
-    private static Object callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
-        Linker linker = Linker.nativeLinker();
-        try {
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
-                    .invokeWithArguments(List.of(arguments));
-        } catch (Throwable e) {
-            throw new StorageException("cannot call the C library's function=" + name, e);
-        }
     }
 }
