@@ -192,7 +192,7 @@ final class Site implements SiteMonitor.Source {
                 configuration.getSecurityFiles().createServerContext(),
                 configuration.get(Setting.CLIENT_MAX_CONNECTIONS),
                 PgServerConfig.DEFAULT_MAX_MESSAGE_BYTES,
-                Math.max(1, configuration.getCpuCount() / 2),
+                configuration.get(Setting.CLIENT_IO_THREADS).orElse(Math.max(1, configuration.getCpuCount() / 2)),
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
                 configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8));
