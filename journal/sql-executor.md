@@ -71,3 +71,17 @@ generator covers: `HAVING key IN (subquery)` refused as ungrouped, and `ORDER BY
 
 On three sites with the replay oracle on, 7,415 scripted and generated statements agreed with PostgreSQL over JDBC, and
 10,800 concurrent generated modifications stopped no site and left the indexes in agreement with the rows.
+
+## Whole-table NOT EXISTS after the range cache
+
+The [range cache](range-cache.md) took a count of 1,000,000 rows from 5 times PostgreSQL's time to 1.1 and 1.3 times, and
+`NOT EXISTS` from 22 times to 7.7 and 7.3 (two runs, on another machine than before). What is left is 1,000,000 point
+reads at random positions, about 2 µs each.
+
+Without statistics, a hash join has to be chosen during the execution: after n probes, try a scan of 4n rows, and give up
+if the table is larger. On paper that takes this query from 2.2 s to 0.9 s, but costs a join into a much larger table up
+to 50% more, and puts a whole range into the read set of a statement that writes. It was not built.
+
+Charging each expression to the work budget adds a test of a flag to a first execution. `StatementBenchmark`, old and new
+alternately three times on a busy machine, could not resolve it: a point update took 350, 319 and 602 ns before, and 380,
+484 and 353 ns after.

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            // After packaging, other modules' test classes are on the class path as jars.
+            .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("dev.ordo");
 
     @ParameterizedTest
