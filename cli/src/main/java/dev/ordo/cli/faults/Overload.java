@@ -16,19 +16,28 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Offers more replays than the sites can apply, until each site has throttled its clients. Two seconds after the overload's
+ * Offers more updates than the cluster can take, until each site has throttled its clients. Two seconds after the overload's
  * end, each site must admit an update from all those clients at once.
  */
 final class Overload {
+    /** The resource that the updates exhaust. */
+    enum Bottleneck {
+        APPLY_THREAD,
+        LINKS
+    }
+
     /** Over twice the least number of updates in flight that a throttled site admits. */
     private static final int CLIENTS_PER_SITE = 160;
 
-    /** All clients update one row, so each site replays each update. The parameter sets the cost of a replay. */
+    /** All clients update one row, so each site replays each update. The parameters set its size and its cost. */
     private static final String UPDATE_SQL =
-            "UPDATE overload SET total = total + (SELECT count(md5(n::text)) FROM generate_series(1, ?) n) WHERE id = 1";
+            "UPDATE overload SET total = length(?::bytea) + total + (SELECT count(md5(n::text)) FROM generate_series(1, ?) n) WHERE id = 1";
 
     /** One update from each site generates this many rows together. */
     private static final int GENERATED_ROW_COUNT = 6000;
+
+    private static final int PADDING_BYTES = 1024;
+    private static final double LINK_MEGABITS_PER_SECOND = 1.5;
 
     private static final Duration MIN_DURATION = Duration.ofSeconds(5);
     private static final Duration MAX_DURATION = Duration.ofSeconds(30);
@@ -41,10 +50,12 @@ final class Overload {
     private record Client(int site, Connection connection) {}
 
     private final FaultInjector faults;
+    private final Bottleneck bottleneck;
     private final List<Client> clients = new ArrayList<>();
     private final Set<Integer> throttledSites = ConcurrentHashMap.newKeySet();
 
-    Overload(FaultInjector faults) {
+    Overload(FaultInjector faults, Bottleneck bottleneck) {
+        this.bottleneck = bottleneck;
         this.faults = faults;
     }
 
@@ -78,13 +89,20 @@ final class Overload {
     private void overloadSites() throws IOException, InterruptedException, SQLException {
         faults.expectOutage(faults.getAllSites());
         faults.log("update one row on %d connections".formatted(clients.size()));
+        if (bottleneck == Bottleneck.LINKS) {
+            faults.cluster.getNetwork().setConditions(faults.getAllSites(), 0, 0, LINK_MEGABITS_PER_SECOND, 0);
+        }
+        int paddingBytes = bottleneck == Bottleneck.LINKS ? PADDING_BYTES : 0;
+        int generatedRowCount = bottleneck == Bottleneck.APPLY_THREAD
+                ? GENERATED_ROW_COUNT / faults.getAllSites().size()
+                : 0;
         var stopwatch = Stopwatch.createStarted();
         var tasks = new ArrayList<Callable<Boolean>>();
         for (Client client : clients) {
             tasks.add(() -> {
                 while (stopwatch.elapsed().compareTo(isEverySiteThrottled() ? MIN_DURATION : MAX_DURATION) < 0) {
                     Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_PAUSE_MILLIS));
-                    tryUpdate(client, GENERATED_ROW_COUNT / faults.getAllSites().size());
+                    tryUpdate(client, paddingBytes, generatedRowCount);
                 }
                 return true;
             });
@@ -102,7 +120,7 @@ final class Overload {
         return throttledSites.size() == faults.getAllSites().size();
     }
 
-    /** These updates generate no rows, so that the check is no overload itself. */
+    /** These updates are small and cheap, so that the check is no overload itself. */
     private void checkRecovery() throws IOException, InterruptedException, SQLException {
         throttledSites.clear();
         var barrier = new CyclicBarrier(clients.size());
@@ -110,7 +128,7 @@ final class Overload {
         for (Client client : clients) {
             tasks.add(() -> {
                 barrier.await();
-                return tryUpdate(client, 0);
+                return tryUpdate(client, 0, 0);
             });
         }
         long failureCount = Parallel.callAll(tasks.size(), tasks).stream()
@@ -122,9 +140,12 @@ final class Overload {
         }
     }
 
-    private boolean tryUpdate(Client client, int generatedRowCount) throws SQLException {
+    private boolean tryUpdate(Client client, int paddingBytes, int generatedRowCount) throws SQLException {
         try (var update = client.connection().prepareStatement(UPDATE_SQL)) {
-            update.setInt(1, generatedRowCount);
+            byte[] padding = new byte[paddingBytes];
+            ThreadLocalRandom.current().nextBytes(padding);
+            update.setBytes(1, padding);
+            update.setInt(2, generatedRowCount);
             update.executeUpdate();
             return true;
         } catch (SQLException exception) {

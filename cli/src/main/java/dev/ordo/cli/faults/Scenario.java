@@ -45,6 +45,7 @@ public enum Scenario {
     VIEW_CHANGE_CRASH,
     PACKET_LOSS,
     OVERLOAD,
+    OVERLOAD_LINKS,
     SCHEMA_CHANGE_FULL_DISK;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
@@ -106,7 +107,8 @@ public enum Scenario {
             case VIEW_CHANGE_CRASH -> new ViewChangeCrash(faults, inFlightCount).run();
             case PACKET_LOSS -> NetworkFaults.dropDatagrams(faults);
             case SCHEMA_CHANGE_FULL_DISK -> SchemaFaults.changeSchemaWithFullDisk(faults);
-            case OVERLOAD -> new Overload(faults).run();
+            case OVERLOAD -> new Overload(faults, Overload.Bottleneck.APPLY_THREAD).run();
+            case OVERLOAD_LINKS -> new Overload(faults, Overload.Bottleneck.LINKS).run();
         }
     }
 
