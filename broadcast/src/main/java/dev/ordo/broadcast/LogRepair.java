@@ -44,6 +44,9 @@ final class LogRepair {
     /** When the repair started, or last appended a response. */
     private long progressNanos;
 
+    /** When a requested response last arrived. It may wait for an earlier one. */
+    private long responseNanos;
+
     private long repeatedNanos;
     private long meanEntryBytes = 1024;
     /** Whether the unstable entries did not match the last source's log, and have to be fetched again. */
@@ -113,6 +116,7 @@ final class LogRepair {
             return;
         }
         range.response = response;
+        responseNanos = site.getNowNanos();
         long byteCount = 0;
         for (Entry entry : entries) {
             byteCount += entry.estimateBytes();
@@ -182,12 +186,14 @@ final class LogRepair {
 
     /** Returns whether the pending requests or their responses are probably lost. */
     private boolean hasFailed(Peer currentSource) {
-        long idleNanos = site.getNanosSince(progressNanos);
+        long idleNanos = site.getNanosSince(Math.max(progressNanos, responseNanos));
         if (!canServe(currentSource) || idleNanos >= 2 * site.failureTimeoutNanos) {
             return true;
         }
         boolean isDoubtful = currentSource.routeChangedNanos > progressNanos || !currentSource.isPrompt();
+        // A full pipeline itself delays the echoes at a site that has just started, and is costly to request again.
         return isDoubtful
+                && ranges.size() < MAX_PENDING_RANGES
                 && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos()
                 && peers.select(peer -> canServe(peer) && peer.isPrompt() && !target.isAfter(peer.lastPosition))
                         != SiteSet.EMPTY;

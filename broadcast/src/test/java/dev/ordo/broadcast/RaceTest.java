@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +108,21 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         receive(2, new LogResponse(1, 1, 10, List.of(new Entry(10, 1, 0, new Rejoin(5, 1)))));
         exchangeHeartbeats(250);
         assertThat(takeMessages(LogRequest.class)).containsExactly(new LogRequest(2, 9));
+    }
+
+    @Test
+    void keepsRepairingWhileResponsesOvertakeTheFirst() {
+        peerPositions[2] = new LogPosition(1, 100_000);
+        exchangeHeartbeats(150);
+        List<LogRequest> requests = takeMessages(LogRequest.class);
+        for (LogRequest request : requests.subList(1, 5)) {
+            exchangeHeartbeats(300);
+            List<Entry> entries = LongStream.rangeClosed(request.firstSeqno(), request.lastSeqno())
+                    .mapToObj(seqno -> new Entry(seqno, 1, 0, new Rejoin(4, seqno)))
+                    .toList();
+            receive(2, new LogResponse(1, 1, request.firstSeqno(), entries));
+        }
+        assertThat(takeMessages(LogRequest.class)).containsOnly(requests.getFirst());
     }
 
     @Test
