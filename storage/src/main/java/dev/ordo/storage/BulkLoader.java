@@ -75,8 +75,7 @@ public final class BulkLoader implements AutoCloseable {
         this.workDirectory = workDirectory;
         this.seqno = seqno;
         this.options = resources.register(new Options(
-                resources.createDatabaseOptions(StoreFiles.OFFLINE_OPTIONS),
-                resources.createImportOptions(StoreFiles.OFFLINE_OPTIONS)));
+                resources.createDatabaseOptions(), resources.createImportOptions(StoreFiles.OFFLINE_OPTIONS)));
         this.environmentOptions = resources.register(new EnvOptions()).setBytesPerSync(1 << 20);
     }
 

@@ -44,20 +44,26 @@ final class RocksDatabase implements AutoCloseable {
     private final Path directory;
     private final RocksResources resources = new RocksResources();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final BackgroundPacing pacing;
     private final WriteOptions writeOptions;
     private final ReadOptions persistedReadOptions;
 
     RocksDatabase(Path directory, StoreOptions options, Access access) {
         this.directory = directory;
         DBOptions databaseOptions =
-                resources.createDatabaseOptions(options).setMaxOpenFiles(access == Access.READ_WRITE ? -1 : 64);
+                resources.createDatabaseOptions().setMaxOpenFiles(access == Access.READ_WRITE ? -1 : 64);
         this.writeOptions =
                 resources.register(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
         this.persistedReadOptions = resources.register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
+        ColumnFamilyOptions rowOptions = resources.createRowOptions(options);
         List<ColumnFamilyDescriptor> descriptors = List.of(
-                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, resources.createRowOptions(options)),
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, rowOptions),
                 new ColumnFamilyDescriptor(METADATA_FAMILY, resources.register(new ColumnFamilyOptions())));
         try {
+            pacing = new BackgroundPacing(resources, databaseOptions, options.backgroundBytesPerSecond());
+            rowOptions
+                    .setWriteBufferSize((long) (rowOptions.writeBufferSize() * pacing.flushScale))
+                    .setLevel0FileNumCompactionTrigger(pacing.level0CompactionFiles);
             if (access == Access.READ_WRITE) {
                 Files.createDirectories(directory);
                 db = resources.register(RocksDB.open(databaseOptions, directory.toString(), descriptors, families));
@@ -77,7 +83,7 @@ final class RocksDatabase implements AutoCloseable {
         byte[] stored = db.get(getMetadataFamily(), FORMAT_VERSION_KEY);
         if (stored == null && access == Access.READ_WRITE) {
             db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
-            flush(true);
+            flush();
         } else if (stored == null || Ints.fromByteArray(stored) != FORMAT_VERSION) {
             throw new IOException("formatVersion=%s is not supported; this release reads formatVersion=%d"
                     .formatted(stored == null ? "none" : Ints.fromByteArray(stored), FORMAT_VERSION));
@@ -124,7 +130,26 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    void flush(boolean waitForCompletion) {
+    /** Returns the share of the longest flush interval after which this store flushes. */
+    double getFlushScale() {
+        return pacing.flushScale;
+    }
+
+    /** Flushes at the full rate, and waits for that. */
+    void flush() {
+        pacing.addWaiter();
+        try {
+            flush(true);
+        } finally {
+            pacing.removeWaiter();
+        }
+    }
+
+    void startFlush() {
+        flush(false);
+    }
+
+    private void flush(boolean waitForCompletion) {
         try (FlushOptions options =
                 new FlushOptions().setWaitForFlush(waitForCompletion).setAllowWriteStall(true)) {
             db.flush(options, families);
@@ -134,10 +159,13 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     void createCheckpoint(Path checkpointDirectory) {
+        pacing.addWaiter();
         try (Checkpoint checkpoint = Checkpoint.create(db)) {
             checkpoint.createCheckpoint(checkpointDirectory.toString());
         } catch (RocksDBException e) {
             throw createFailure("create a checkpoint of", e);
+        } finally {
+            pacing.removeWaiter();
         }
     }
 
@@ -148,7 +176,7 @@ final class RocksDatabase implements AutoCloseable {
                 // A write reports the error that stopped the flushes or compactions, if it has not cleared.
                 db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
             }
-            long level0FileCount = Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"));
+            long level0FileCount = readLevel0FileCount();
             return Math.max(
                     interpolate(
                             level0FileCount,
@@ -160,6 +188,25 @@ final class RocksDatabase implements AutoCloseable {
                             RocksResources.PRESSURE_FULL_COMPACTION_BYTES));
         } catch (RocksDBException e) {
             throw createFailure("flush or compact", e);
+        }
+    }
+
+    /** Raises the rate of flushes and compactions with their backlog, well before the write pressure rises. */
+    void adjustPacing() {
+        double compactionBacklog = Math.max(
+                interpolate(
+                        readLevel0FileCount(),
+                        pacing.level0CompactionFiles,
+                        RocksResources.PRESSURE_START_LEVEL0_FILES - 2),
+                interpolate(readPendingCompactionBytes(), 0, RocksResources.PRESSURE_START_COMPACTION_BYTES / 2));
+        pacing.adjust(readProperty("rocksdb.num-immutable-mem-table") > 1 ? 1 : compactionBacklog);
+    }
+
+    private long readLevel0FileCount() {
+        try {
+            return Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"));
+        } catch (RocksDBException e) {
+            throw createFailure("count the files of", e);
         }
     }
 

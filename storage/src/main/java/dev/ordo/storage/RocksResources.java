@@ -14,7 +14,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
 /** Creates RocksDB's options, and owns native objects: it closes them in the reverse order of their registration. */
@@ -25,8 +24,6 @@ final class RocksResources implements AutoCloseable {
     static final int PRESSURE_FULL_LEVEL0_FILES = 28;
     static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
-
-    private static final int LEVEL0_COMPACTION_FILES = 4;
 
     /**
      * For level 0, and then from the first level in use. ZSTD thus begins when a store outgrows 40 write buffers. A
@@ -64,14 +61,13 @@ final class RocksResources implements AutoCloseable {
         return resource;
     }
 
-    DBOptions createDatabaseOptions(StoreOptions options) {
+    DBOptions createDatabaseOptions() {
         return register(new DBOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(4)
-                .setRateLimiter(register(new RateLimiter(options.backgroundBytesPerSecond(), 10_000)))
                 .setBytesPerSync(MIB)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setMaxLogFileSize(8 * MIB)
@@ -95,11 +91,10 @@ final class RocksResources implements AutoCloseable {
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
                 .setWriteBufferSize(writeBufferBytes)
-                .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILES * writeBufferBytes)
+                .setMaxBytesForLevelBase(BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes)
                 .setMaxWriteBufferNumber(4)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
-                .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILES)
                 .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
                 .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
     }

@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param rowCacheBytes the heap cache of single rows
  * @param overlayBytes the heap for rows not yet in RocksDB. The write pressure reaches 1 at this size, and the writer
  *     blocks at twice this size. Old snapshots may pin as much again before they expire
- * @param backgroundBytesPerSecond the limit on flush and compaction writes, which keeps log fsyncs fast
+ * @param backgroundBytesPerSecond the limit on flush and compaction writes, which keeps log fsyncs fast. Without a
+ *     backlog, a fifth of it applies
  * @param generationInterval how long the overlay collects rows for one RocksDB write
  * @param flushInterval the longest time between flushes, which bounds the log that a restart applies again
  */

@@ -134,7 +134,7 @@ final class WriteBehind implements Runnable {
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();
-            context.database().flush(true);
+            context.database().flush();
             flushedSeqno = context.database().readFlushedSeqno();
         } catch (RuntimeException | Error e) {
             failure = e;
@@ -216,6 +216,7 @@ final class WriteBehind implements Runnable {
     private void maintain() {
         reclaimer.reclaim();
         RocksDatabase database = context.database();
+        database.adjustPacing();
         compactionPressure = database.readCompactionPressure();
         long nowNanos = System.nanoTime();
         long seqno = database.readFlushedSeqno();
@@ -223,8 +224,8 @@ final class WriteBehind implements Runnable {
             flushedSeqno = seqno;
             lastFlushNanos = nowNanos;
         } else if (seqno < latestBase.seqno
-                && nowNanos - lastFlushNanos > options.flushInterval().toNanos()) {
-            database.flush(false);
+                && nowNanos - lastFlushNanos > (long) (options.flushInterval().toNanos() * database.getFlushScale())) {
+            database.startFlush();
             lastFlushNanos = nowNanos;
         }
     }
