@@ -74,6 +74,7 @@ values to Java is under a tenth. Not built.
 
 Also not built: a cache of whole key ranges in Java, kept current by the write-behind thread. It would avoid most
 seeks while the data fits the heap, and none on 40 GB with uniform keys, where it would only add work per written row.
+It was built later: [range-cache.md](range-cache.md).
 
 Running compactions at the lowest CPU priority was written and removed before measuring: reads that saturate the CPU
 would starve compaction, which makes reads slower still and ends in refused updates.

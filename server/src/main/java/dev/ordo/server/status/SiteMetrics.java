@@ -196,7 +196,7 @@ public final class SiteMetrics {
                 site -> site.store().overlayBytes());
         addGauge(
                 "ordo_store_native_bytes",
-                "RocksDB's memory",
+                "The range cache and RocksDB's memory",
                 site -> site.store().nativeMemoryBytes());
         addGauge(
                 "ordo_store_pending_compaction_bytes",
