@@ -74,3 +74,15 @@ a busy machine:
 
 It saved nothing, and the reordering caused requests, so it was dropped. [Failover](failover.md#needless-view-changes) has the
 likely cause of the resignations.
+
+## Two losses in one parity group
+
+With 0.1% loss at MTU 1,500 and 20,000 updates/s, single sites committed nothing for 466 to 485 ms, about once in 100
+site-seconds, and the p99.9 was 440 to 500 ms. Parity restores one loss in a group of eight. At 1,500 packets a second a
+link has a second one every 83 s, which matched. On the link to the sequencer, nothing repaired that before the origin's
+resubmission after 400 ms.
+
+The sequencer sees the gap in the origin's counters, and its nearest peer has the payload, since origins send to all. It
+now asks that peer after 5 ms, with the message that followers already use, so older sites answer it too. Three runs of
+14 to 40 s at MTU 60,000 then had a p99 of 134 to 142 ms and a p99.9 of 144 to 184 ms. The longest time without a commit at
+any site was 137 ms. That is what two lost seqno messages cost, since they are fetched from a peer's log after 100 ms.

@@ -40,7 +40,9 @@ three alternating runs on a busy 32-core machine; runs of one variant differ by 
   index of recent writes certifies nearly all of them without a read, so that would have added reads at 8 of 9 sites.
   It now loads only the other reads of a statement that touches a recently conflicted row, and those of old snapshots.
 
-## Parallel replay: bounded, not built
+## Parallel replay: the bound
+
+It was built later, and lost: see [parallel-replay.md](parallel-replay.md).
 
 Executing SQL is 18% of the apply thread's profile in `storm`, and all of replay 27%. Inserting into the overlay is 33 to
 42%. With replay costing nothing, a transaction still takes 6.1 µs of 8.7. That is the most that parallel replay could
