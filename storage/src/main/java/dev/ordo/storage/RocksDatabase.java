@@ -45,6 +45,7 @@ final class RocksDatabase implements AutoCloseable {
     private final RocksResources resources = new RocksResources();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final BackgroundPacing pacing;
+    private final long writeBufferBytes;
     private final WriteOptions writeOptions;
     private final ReadOptions persistedReadOptions;
 
@@ -58,11 +59,16 @@ final class RocksDatabase implements AutoCloseable {
         ColumnFamilyOptions rowOptions = resources.createRowOptions(options);
         List<ColumnFamilyDescriptor> descriptors = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, rowOptions),
-                new ColumnFamilyDescriptor(METADATA_FAMILY, resources.register(new ColumnFamilyOptions())));
+                new ColumnFamilyDescriptor(
+                        METADATA_FAMILY,
+                        resources
+                                .register(new ColumnFamilyOptions())
+                                .setMaxWriteBufferNumber(rowOptions.maxWriteBufferNumber())));
         try {
             pacing = new BackgroundPacing(resources, databaseOptions, options.backgroundBytesPerSecond());
+            writeBufferBytes = (long) (rowOptions.writeBufferSize() * pacing.flushScale);
             rowOptions
-                    .setWriteBufferSize((long) (rowOptions.writeBufferSize() * pacing.flushScale))
+                    .setWriteBufferSize(writeBufferBytes)
                     .setLevel0FileNumCompactionTrigger(pacing.level0CompactionFiles);
             if (access == Access.READ_WRITE) {
                 Files.createDirectories(directory);
@@ -199,7 +205,13 @@ final class RocksDatabase implements AutoCloseable {
                         pacing.level0CompactionFiles,
                         RocksResources.PRESSURE_START_LEVEL0_FILES - 2),
                 interpolate(readPendingCompactionBytes(), 0, RocksResources.PRESSURE_START_COMPACTION_BYTES / 2));
-        pacing.adjust(readProperty("rocksdb.num-immutable-mem-table") > 1 ? 1 : compactionBacklog);
+        // A flush gets the full rate once the next write buffer is half full.
+        long flushBacklogBytes = switch ((int) readProperty("rocksdb.num-immutable-mem-table")) {
+            case 0 -> 0;
+            case 1 -> readProperty("rocksdb.cur-size-active-mem-table");
+            default -> writeBufferBytes;
+        };
+        pacing.adjust(Math.max(compactionBacklog, interpolate(flushBacklogBytes, 0, writeBufferBytes / 2)));
     }
 
     private long readLevel0FileCount() {
