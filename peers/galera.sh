@@ -35,7 +35,7 @@ wsrep_on = ON
 wsrep_provider = $base/lib/galera/libgalera_smm.so
 wsrep_cluster_address = gcomm://$(IFS=,; echo "${hosts[*]}")
 wsrep_node_address = ${hosts[site - 1]}
-wsrep_slave_threads = 16
+wsrep_slave_threads = 48
 wsrep_provider_options = "evs.send_window=2048;evs.user_send_window=2048;gcs.fc_limit=2048;gcs.fc_factor=0.9;gcs.fc_single_primary=yes;gcs.max_packet_size=1048576;gcache.size=1G;evs.suspect_timeout=PT30S;evs.inactive_timeout=PT1M;evs.install_timeout=PT1M"
 wsrep_sst_method = rsync
 EOF
