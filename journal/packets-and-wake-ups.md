@@ -33,7 +33,7 @@ which also spaced its acks 1 ms apart.
 With 200,000 reads/s, three rounds, the second and third changes together: 10,400 to 10,500 packets/s became 6,000 to
 6,200, idle cores rose from 2.8-3.0 to 3.2-3.3, and the p99 went from 153, 151 and 157 ms to 142, 146 and 150 ms.
 
-- **Slack.** On the rail matrix only 2 to 5 of a site's 8 links carry something urgent. A payload reaches most peers 15 to
+- **Slack.** On the rail matrix only 3 to 6 of a site's 8 links carry something urgent. A payload reaches most peers 15 to
   90 ms before its seqno, and most acks arrive 10 to 60 ms before or after the one that completes the majority. Dropping the
   late acks would save little more, and they are what hides a slow or dead site. Seqnos are urgent at seven of the eight
   followers, so they are never held. The price: a crashed origin's last 8 ms of payloads have to be fetched.

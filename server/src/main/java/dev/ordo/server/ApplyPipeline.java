@@ -30,7 +30,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** Decoded entries are many objects, so a site that lags would spend its CPU on collecting a decoded backlog. */
-    private static final int MAX_DECODED_ENTRY_COUNT = 4096;
+    private static final int MAX_DECODED_BYTES = 4 << 20;
 
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
@@ -53,9 +53,14 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final ExecutorService prefetchThreads;
     private final ExecutorService applyThread;
     private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
-    // The next four belong to the protocol thread.
+    // The next six belong to the protocol thread.
     private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
     private final Deque<Slot> undecodedSlots = new ArrayDeque<>();
+
+    /** The entries that were given to the decode thread and not seen as published, and their encoded size. */
+    private final Deque<Entry> decodedEntries = new ArrayDeque<>();
+
+    private long decodedBytes;
     private List<Slot> uniformSlots = new ArrayList<>();
     private long decodeDeadlineNanos;
     private volatile boolean isClosed;
@@ -101,6 +106,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             Slot slot = optimisticSlots.removeLast();
             if (undecodedSlots.pollLast() == null) {
                 discardedSlots.add(slot);
+                decodedBytes -= decodedEntries.removeLast().estimateBytes();
             }
         }
         decodeThread.execute(() -> {
@@ -138,9 +144,15 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private void dispatchUndecodedSlots() {
         List<Slot> slots = new ArrayList<>();
-        long lastSeqno = store.getPublishedSeqno() + MAX_DECODED_ENTRY_COUNT;
-        while (!undecodedSlots.isEmpty() && undecodedSlots.getFirst().entry().seqno() <= lastSeqno) {
-            slots.add(undecodedSlots.removeFirst());
+        long publishedSeqno = store.getPublishedSeqno();
+        while (!decodedEntries.isEmpty() && decodedEntries.getFirst().seqno() <= publishedSeqno) {
+            decodedBytes -= decodedEntries.removeFirst().estimateBytes();
+        }
+        while (!undecodedSlots.isEmpty() && decodedBytes < MAX_DECODED_BYTES) {
+            Slot slot = undecodedSlots.removeFirst();
+            slots.add(slot);
+            decodedEntries.addLast(slot.entry());
+            decodedBytes += slot.entry().estimateBytes();
         }
         if (!slots.isEmpty()) {
             decodeThread.execute(() -> decodeEntries(slots));
@@ -194,6 +206,10 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             UniformBatch batch = Uninterruptibles.takeUninterruptibly(applyQueue);
             for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
                 Slot slot = batch.slots().get(index);
+                if (!unpublishedEntries.isEmpty() && !slot.decoded().isDone()) {
+                    // Its decoding may wait for this publication.
+                    publishEntries(unpublishedEntries, System.nanoTime() - batch.deliveryNanos());
+                }
                 if (unpublishedEntries.isEmpty()) {
                     publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
                 }
@@ -202,19 +218,26 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 long nowNanos = System.nanoTime();
                 boolean isIdle = index == batch.slots().size() - 1 && applyQueue.isEmpty();
                 if (isIdle || nowNanos - publishDeadlineNanos >= 0) {
-                    engine.publish(nowNanos - batch.deliveryNanos());
-                    store.advanceDurableLogSeqno(slot.entry().seqno());
-                    publicationListener.handlePublished(unpublishedEntries);
-                    unpublishedEntries.clear();
+                    publishEntries(unpublishedEntries, nowNanos - batch.deliveryNanos());
                 }
             }
         }
+    }
+
+    private void publishEntries(List<Entry> entries, long queueDelayNanos) {
+        engine.publish(queueDelayNanos);
+        store.advanceDurableLogSeqno(entries.getLast().seqno());
+        publicationListener.handlePublished(entries);
+        entries.clear();
     }
 
     /** Stops the threads. The protocol thread must have stopped. */
     @Override
     public void close() {
         isClosed = true;
+        // The apply thread may be waiting for the first undecoded entry.
+        List<Slot> awaitedSlots = undecodedSlots.stream().limit(1).toList();
+        decodeThread.execute(() -> decodeEntries(awaitedSlots));
         applyQueue.add(new UniformBatch(List.of(), 0));
         SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
     }

@@ -1,0 +1,95 @@
+package dev.ordo.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.Rejoin;
+import dev.ordo.session.Cluster;
+import dev.ordo.session.Engine;
+import dev.ordo.session.EngineConfig;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.storage.MemoryStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Each entry here fills the limit of decoded bytes, so the next is decoded only after its publication. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ApplyPipelineTest {
+    private static final int ENTRY_BYTES = 5 << 20;
+
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final SiteThreads threads = new SiteThreads(failures::add);
+    private final SystemScheduler scheduler = new SystemScheduler("test", threads);
+    private final MemoryStore store = new MemoryStore();
+    private ApplyPipeline pipeline;
+    private byte[] payload;
+
+    @BeforeEach
+    void startPipeline() {
+        Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] command = new byte[ENTRY_BYTES];
+        random.nextBytes(command);
+        payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(command)));
+        Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
+        Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
+        pipeline = new ApplyPipeline(engine, store, _ -> {}, _ -> {}, 1, threads);
+        pipeline.deliverOptimistic(new Entry(2, 0, 0, new Rejoin(1, 1)));
+    }
+
+    @AfterEach
+    void closeScheduler() {
+        scheduler.close();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void appliesBacklogBeyondDecodedLimitAfterDiscard() {
+        deliverPayloads(3, 6);
+        flushFor(Duration.ofMillis(50));
+        pipeline.discardOptimistic(3);
+        deliverPayloads(3, 12);
+        pipeline.deliverUniform(12);
+
+        await().pollInSameThread().pollInterval(Duration.ofMillis(10)).until(() -> {
+            pipeline.flush();
+            return store.getPublishedSeqno() == 12;
+        });
+        pipeline.close();
+    }
+
+    @Test
+    void closesWhileApplyThreadWaitsForUndecodedEntry() {
+        deliverPayloads(3, 6);
+        pipeline.deliverUniform(6);
+        pipeline.flush();
+        await().until(() -> store.getPublishedSeqno() == 3);
+
+        pipeline.close();
+        assertThat(store.getPublishedSeqno()).isBetween(3L, 4L);
+    }
+
+    private void deliverPayloads(long firstSeqno, long lastSeqno) {
+        for (long seqno = firstSeqno; seqno <= lastSeqno; seqno++) {
+            pipeline.deliverOptimistic(new Entry(seqno, 0, 0, new Payload(1, 1, seqno - 2, seqno == 3, payload)));
+        }
+    }
+
+    private void flushFor(Duration duration) {
+        await().pollInSameThread().during(duration).until(() -> {
+            pipeline.flush();
+            return true;
+        });
+    }
+}
