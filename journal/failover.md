@@ -52,6 +52,7 @@ Each row was found by reading the worst seeds, or by a run on nine machines.
 | The only bridge is rejoining | Only links to voting sites counted. With an empty disk the stall never ended | Any voter's link counts, and relays suffice if no site has better | Under 1,000 ms |
 | A partition with a bridge | Lost payloads waited for the 400 ms timer, and a log request to a cut peer for 800 ms | Both are repeated when the route changes | Median 957 to 717 ms |
 | The sequencer's links fail one by one | Logs were repaired during the pre-vote, so two sites each ranked first | The better rival campaigns again after 200 ms | 1,284 to 994 ms |
+| A slow site still follows a slow sequencer | Its log was the longest and kept growing, so the others waited for it and their turns restarted | Once a majority seeks, such a site is neither a candidate nor a source | 1,803 to 928 ms |
 | Four followers crash | Their last payloads were requested from one of them | The sequencer is asked when that peer is silent | 625 to 340 ms |
 
 Six smaller changes went in together, and cut the worst of 1,000 seeds with three faults from 3,189 to 1,979 ms, and
@@ -62,7 +63,8 @@ their p99 from 1,697 to 1,483 ms. The 3,189 itself was a site three links from t
 - A site with an unsynced write of 200 ms ranks last.
 - The first failed election is followed by the plain turns, without the random delay.
 - A candidate gives up when the sites that it needs seek a sequencer again.
-- A repair leaves a source whose echoes are late.
+- A repair leaves a source whose echoes are late. On real machines that made a restarted site, which is itself slow,
+  cancel 24 MB of requests again and again, so a full pipeline is now exempt.
 
 Tried without gain: a shorter wait for the ranks after a site was ineligible only briefly. It split more votes.
 

@@ -58,7 +58,8 @@ to a quarter of its throughput for nothing. The starved machines above, whose co
 | Finding | Cause | Change |
 | --- | --- | --- |
 | With 10 ms of apply time a transaction, answers took 2.1 to 2.5 s | The least window, 64 at each site, is itself a queue of 2 s | It falls to 2 when the majority's delay passes 800 ms. A threshold of 400 ms would have refused parallel bulk loads |
-| 700 to 4,800 refusals after a failover at the peak, on nine machines | The backlog becomes stable at once, so its apply delay grows steeply. The earlier test had modelled a delay that shrinks | No onset for 1.5 s after the order has stalled for 250 ms |
+| 700 to 4,800 refusals after a failover at the peak, on nine machines | The backlog becomes stable at once, so its apply delay grows steeply. The earlier test had modelled a delay that shrinks | For 3 s after the order has stalled for 250 ms, only a delay of 800 ms starts throttling |
+| Still 1,240 to 1,600 after an isolation, from 0.4 s on | While the sequencer's links failed, log repair completed a few ever later commits, which looked like steep growth | Steep growth counts only while commits complete at half of their usual rate |
 | 36,837 refusals after four followers were killed | Probably a survivor that was still catching up, and had become part of every majority. Reproduced only in virtual time | The majority is taken of the sites that report |
 | On capped links, 30 s of 25006 and 40003 but no 53000 | Without a lease nothing was refused as overload, so the window opened, and all clients returned at once | A timeout beside a majority closes the window, and it stays closed without a lease |
 | The window then took seconds to open | The rate is averaged over a second | Without a queue, the last 150 ms count if they are higher: 0.9 s from 2 to 8,000 a second |

@@ -117,6 +117,19 @@ final class Election {
     }
 
     /**
+     * Returns whether the peer still follows a running sequencer that a majority seeks to replace. It will not campaign, and
+     * its growing log would keep changing the ranks of those that copy it.
+     */
+    boolean followsDeposedSequencer(Peer peer) {
+        return !peer.getStanding().seeksSequencer()
+                && suspectsSequencer()
+                && hasWorkingSequencer()
+                && log.isMajority(peers.selectWithSelf(other -> other.isConnected
+                        && other.getStanding().seeksSequencer()
+                        && other.getStanding().view() == vote.view()));
+    }
+
+    /**
      * Returns whether this site's links suffice for a sequencer. It must reach a majority that acks. Relays count only while
      * no eligible site has direct links to a majority, since such a site reaches every other through at most one relay.
      */
@@ -411,6 +424,7 @@ final class Election {
         Candidacy candidacy = new Candidacy(
                 isPositionFinal ? peer.lastPosition : own.lastPosition(), peer.report.placementCostMillis(), peer.id);
         return isAvailable(peer)
+                && !followsDeposedSequencer(peer)
                 && standing.isEligible()
                 && standing.role() == Role.FOLLOWER
                 && Candidacy.BEST_FIRST.compare(candidacy, own) < 0;

@@ -200,7 +200,7 @@ final class LogRepair {
     }
 
     private boolean canServe(Peer peer) {
-        return election.isAvailable(peer) && peer.report.serves(site.id);
+        return election.isAvailable(peer) && !election.followsDeposedSequencer(peer) && peer.report.serves(site.id);
     }
 
     private LogPosition findBestPosition(boolean isStableOnly) {

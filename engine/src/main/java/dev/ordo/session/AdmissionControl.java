@@ -41,8 +41,8 @@ final class AdmissionControl {
     /** A pause of this length in the order, as in a view change, leaves a backlog that is no sign of overload. */
     private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Throttling does not start for this long after such a stall. As long again must pass before the next exemption. */
-    private static final long STALL_EXEMPTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    /** For this long after such a stall, only a severe delay starts throttling. As long again passes before the next. */
+    private static final long STALL_EXEMPTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** Latency up to this much above the base is not taken for queueing: a new sequencer can add it. */
     private static final double LATENCY_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -168,6 +168,8 @@ final class AdmissionControl {
         headroom.tick(majorityDelayNanos, nowNanos);
         if (completedCount > 0) {
             adjustWindow(majorityDelayNanos, nowNanos);
+        } else {
+            steepIntervalCount = 0;
         }
         long refusalCount = counters.overloadRefusals.sum();
         // Without a lease, clients wait or are refused elsewhere, and would all return to an open window at once.
@@ -209,7 +211,7 @@ final class AdmissionControl {
         }
         double delayNanos = Math.max(applyDelayNanos, latencyNanos - baseLatencyNanos - LATENCY_SLACK_NANOS);
         boolean isThrottling = nowNanos - lastCongestionNanos < RECOVERY_NANOS;
-        boolean isExempt = nowNanos - exemptionEndNanos < 0;
+        boolean isExempt = nowNanos - exemptionEndNanos < 0 && applyDelayNanos < SEVERE_DELAY_NANOS;
         if ((isQueueStanding(delayNanos) && !isExempt) || (isThrottling && delayNanos > TARGET_DELAY_NANOS)) {
             lastCongestionNanos = nowNanos;
         }
@@ -219,10 +221,11 @@ final class AdmissionControl {
         if (nowNanos - lastCongestionNanos < RECOVERY_NANOS) {
             double allowedNanos =
                     Math.max(latencyNanos - delayNanos + TARGET_DELAY_NANOS, latencyNanos * MIN_WINDOW_FACTOR);
-            double completionsPerNano = getCompletionsPerNano(RATE_INTERVAL_COUNT);
+            double completionsPerNano = getCompletionsPerNano(RATE_INTERVAL_COUNT, firstRateInterval);
             if (delayNanos < TARGET_DELAY_NANOS / 4) {
                 // Without a queue the window is the bottleneck, and the long average would take seconds to open it.
-                completionsPerNano = Math.max(completionsPerNano, getCompletionsPerNano(STEEP_INTERVAL_COUNT));
+                completionsPerNano =
+                        Math.max(completionsPerNano, getCompletionsPerNano(STEEP_INTERVAL_COUNT, firstRateInterval));
             }
             double rateWindow = completionsPerNano * allowedNanos;
             if (majorityDelayNanos > SEVERE_DELAY_NANOS) {
@@ -234,10 +237,10 @@ final class AdmissionControl {
         }
     }
 
-    private double getCompletionsPerNano(int averagedCount) {
+    private double getCompletionsPerNano(int averagedCount, long firstInterval) {
         long count = 0;
         long durationNanos = 0;
-        for (long interval = Math.max(firstRateInterval, intervalCount - averagedCount);
+        for (long interval = Math.max(firstInterval, intervalCount - averagedCount);
                 interval < intervalCount;
                 interval++) {
             count += completedCounts[(int) (interval % RATE_INTERVAL_COUNT)];
@@ -249,7 +252,10 @@ final class AdmissionControl {
     /** The backlog after a pause or a view change shrinks from its first interval on, and is no reason to refuse. */
     private boolean isQueueStanding(double delayNanos) {
         excessIntervalCount = delayNanos > TARGET_DELAY_NANOS ? excessIntervalCount + 1 : 0;
-        steepIntervalCount = delayNanos - lastDelayNanos > STEEP_GROWTH_NANOS ? steepIntervalCount + 1 : 0;
+        // Under overload, commits keep completing. If they trickle, the order is stalling, and a view change may
+        // follow.
+        boolean isFlowing = getCompletionsPerNano(1, 0) >= getCompletionsPerNano(RATE_INTERVAL_COUNT, 0) / 2;
+        steepIntervalCount = isFlowing && delayNanos - lastDelayNanos > STEEP_GROWTH_NANOS ? steepIntervalCount + 1 : 0;
         lastDelayNanos = delayNanos;
         if (excessIntervalCount > 0 && steepIntervalCount >= STEEP_INTERVAL_COUNT) {
             return true;

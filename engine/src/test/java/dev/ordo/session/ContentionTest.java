@@ -226,6 +226,32 @@ class ContentionTest {
         assertThat(offerUpdates(1, Duration.ofSeconds(4)).refusalCounts).containsOnly(0);
     }
 
+    /** While a sequencer's links fail, a few ever later commits still complete. */
+    @Test
+    void refusesNothingWhileCommitsTrickleBeforeAViewChange() {
+        offerUpdates(1, Duration.ofSeconds(1));
+        cluster.getSite(1).applyNanosPerMessage = Duration.ofMillis(20).toNanos();
+        cluster.schedule(Duration.ofMillis(320).toNanos(), () -> cluster.getSite(1).applyNanosPerMessage = 0);
+
+        assertThat(offerUpdates(1, Duration.ofSeconds(2)).refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void throttlesAnOverloadThatFollowsAViewChange() {
+        cluster.getSites().forEach(site -> {
+            site.applyNanosPerMessage = 250_000;
+            site.isWithoutSequencer = true;
+        });
+        offerUpdates(1, Duration.ofMillis(500));
+        cluster.getSites().forEach(site -> site.isWithoutSequencer = false);
+
+        Results results = offerUpdates(4, Duration.ofSeconds(2));
+
+        assertThat(cluster.getSite(1).engine.getStatistics().overloadRefusalCount())
+                .isPositive();
+        assertThat(results.commitCounts[0]).isPositive();
+    }
+
     @Test
     void opensTheWindowSoonAfterASlowdown() {
         cluster.getSites().forEach(site -> site.applyNanosPerMessage = 2_000_000);

@@ -132,6 +132,17 @@ class PartitionScenarioTest {
     }
 
     @Test
+    void replacesSlowSequencerThatOneSlowSiteStillFollows() {
+        Scenario scenario = Scenario.start(9);
+        Runnable fault = () -> {
+            scenario.network.impair(1, 280 * MILLISECOND, 1_000_000, 60 * SECOND);
+            scenario.network.impair(2, 100 * MILLISECOND, 1_000_000, 60 * SECOND);
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, scenario.getSiteIdsExcept(1, 2)))
+                .isLessThan(1000);
+    }
+
+    @Test
     void keepsSequencerWhenAllLinksSlowDown() {
         Scenario scenario = Scenario.start(5);
         Runnable fault = () -> IntStream.rangeClosed(1, 5)
