@@ -91,8 +91,36 @@ Compactions came and went during these phases, and happened to be heaviest in th
 had the same. The site takes the second row, where it is permitted to.
 
 A lagging site also spent 0.5 core on garbage collection, against 0.15 on the others, because it held its whole backlog in
-decoded form. Decoding now stays within 4,096 entries of the apply thread. In the next run at 100,000/s the lagging sites
-spent 0.26 to 0.28 core, with changes of the store in between.
+decoded form.
+We first limited decoding to 4,096 entries ahead of the apply thread, and the lagging sites of the next run
+spent 0.26 to 0.28 core. But the longer intervals then made entries four times as large, and a lagging site was back at
+0.96 core. The limit is now 4 MiB. Store changes and a replaced machine lie between these runs, so its own gain is not
+isolated. Reviewing it showed two ways to wait for ever on an undecoded entry, before a publication and at a shutdown.
+
+Runs of 60 s at scale 2 without reads, with `--first-seat`, one each. After the first three we replaced the machine of site 9,
+whose host took up to 1.9 cores from it.
+
+| Workload | Offered | Failed | p50, ms | p99, ms | Site CPU, cores | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 80,000 | 8% | 126 | infinite | 3.7 | Site 9; the others' p99 was at most 224 ms |
+| `storm` | 70,000 | none | 129 | 2,257 | 3.5 | Site 9; the others' at most 246 ms |
+| `uniform` | 70,000 | none | 117 | 184 | 3.2 | Within capacity, but 15% of the updates matched no row |
+| `peak` | 80,000 | none | 127 | 210 | 3.5 | Within capacity |
+| `storm` | 80,000 | none | 135 | 1,364 | 3.8 | Site 8, whose host took half a core; the others' at most 390 ms |
+| `peak` | 100,000 | 1.9% | 153 | infinite | 4.2 | Site 6 refused; the others' at most 717 ms |
+
+No single stage is the limit now. On the slowest machine at 100,000/s, the site takes 5.0 cores, of which the commit path has
+about 1.2, clients 1.2 and the store about 2. The generator and the virtual network take 2.2 more.
+
+## Other stalls
+
+- **A large transaction** of a million rows stalls other commits for 0.42 to 0.75 s on one site, in 14 trials with and without
+  load. Inserting into the overlay is 70 to 87% of that, so certifying the chunks in parallel would gain little, and was not
+  built. The remedy would be to build the overlay's index while the chunks arrive, at the price of holding every pending
+  transaction in memory at every site.
+- **`client-rmw`** was not changed. Its 16,000 retries a second cost a site 0.5 core and its generator 0.15. `sell_seat` had a
+  p99 of 573 and 152 ms, against 141 ms in `peak` between them. The first run included the compilation of the abort path, on
+  a machine that lost 1.9 cores to its host.
 
 ## What did not help
 

@@ -60,13 +60,20 @@ class ApplyPipelineTest {
         flushFor(Duration.ofMillis(50));
         pipeline.discardOptimistic(3);
         deliverPayloads(3, 12);
-        pipeline.deliverUniform(12);
+        // The apply thread now finishes each decoded entry well before its next publication is due.
+        for (long seqno = 2; seqno <= 10; seqno += 2) {
+            flushFor(Duration.ofMillis(100));
+            pipeline.deliverUniform(seqno + 2);
+            waitForPublication(seqno + 2);
+        }
+        pipeline.close();
+    }
 
+    private void waitForPublication(long seqno) {
         await().pollInSameThread().pollInterval(Duration.ofMillis(10)).until(() -> {
             pipeline.flush();
-            return store.getPublishedSeqno() == 12;
+            return store.getPublishedSeqno() == seqno;
         });
-        pipeline.close();
     }
 
     @Test
