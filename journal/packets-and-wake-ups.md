@@ -110,7 +110,7 @@ whose host took up to 1.9 cores from it.
 | `peak` | 100,000 | 1.9% | 153 | infinite | 4.2 | Site 6 refused; the others' at most 717 ms |
 
 No single stage is the limit now. On the slowest machine at 100,000/s, the site takes 5.0 cores, of which the commit path has
-about 1.2, clients 1.2 and the store about 2. The generator and the virtual network take 2.2 more.
+about 1.2, clients 1.2, the store 1.9 and the collector 0.5. The generator and the virtual network take 2.2 more.
 
 ## Other stalls
 
