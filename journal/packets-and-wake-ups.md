@@ -98,7 +98,8 @@ spent 0.26 to 0.28 core. But the longer intervals then made entries four times a
 isolated. Reviewing it showed two ways to wait for ever on an undecoded entry, before a publication and at a shutdown.
 
 Runs of 60 s at scale 2 without reads, with `--first-seat`, one each. After the first three we replaced the machine of site 9,
-whose host took up to 1.9 cores from it.
+whose host took up to 1.9 cores from it. The second `peak` also had a warm-up at half the rate, which the first lacked. The
+workload's row checks were not run to the end on any data set of this entry.
 
 | Workload | Offered | Failed | p50, ms | p99, ms | Site CPU, cores | Limit |
 | --- | --- | --- | --- | --- | --- | --- |
