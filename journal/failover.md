@@ -8,6 +8,22 @@ first. It has nine sites, the rail delays, and an oracle that says from the inje
 
 All figures here are in simulated time unless they say otherwise. A "wait" includes the commit latency, up to 127 ms.
 
+## Result
+
+The longest wait at a connected site in each run, over seeds 5,001 to 6,000, which were not used for tuning:
+
+| Runs | Code | Median | p90 | p99 | Worst | Over 3 s, or with a refusal or an unknown outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| One fault, payloads | d9158f9 | 705 | 920 | 3,312 | 5,676 | 12 |
+| | f49a3f4 | 658 | 780 | 966 | 1,499 | 0 |
+| Three faults, payloads | d9158f9 | 794 | 1,414 | 4,010 | 5,844 | 23 |
+| | f49a3f4 | 764 | 1,046 | 1,372 | 2,234 | 0 |
+| Three faults, SQL | d9158f9 | 1,521 | 2,134 | 2,701 | 2,710 | 31 |
+| | f49a3f4 | 1,367 | 1,728 | 2,036 | 2,518 | 0 |
+
+This simulation has a light load, and cuts all links of a partition at once. It missed the split votes and the lost last
+payloads below, which the runs on nine machines found, and which it shows only at a high rate.
+
 ## Refusals at a connected site
 
 | Cause | Fix |
@@ -34,7 +50,8 @@ dead sequencer's last message is ordered by its successor, so the failover and t
 | The origin's monotonic time in the message, compared with its earlier messages | Chosen. It needs only the clock rates that leases assume already, and cluster version 2 |
 
 Only messages of the preceding 1.5 s are compared. An unbounded chain would be tighter, but a clock that once stood still
-would then shorten the wait for minutes.
+would then shorten the wait for minutes. A planted bug that ignores the interval between the messages fails 246 of 1,000
+seeds of the database simulation; the first two miss an own commit.
 
 Lease messages also name a seqno that their origin has applied, which now counts as a progress report. Before, each such
 commit across a relay waited for the whole lease.
