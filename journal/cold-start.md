@@ -1,33 +1,112 @@
-# The first seconds after a site starts
+# Restarting a site under load
 
 ## Problem
 
-The target is a p99 of at most 300 ms in the first 10 s after a site starts serving. A cold JVM interprets and profiles
-the statement path while its optimizing compiler takes one to two cores for over 20 s.
+After a power loss at the peak, a site needed 20 to 60 s to serve again, and caught up at 0.3 to 1.5 times the live rate,
+against a goal of 4. The goal for the first 10 s of service is a p99 of 300 ms. The suspects were the cold JIT compiler,
+the pre-touched heap and reconnecting clients.
 
-## Tried: a warm-up before the SQL port opens
+Unless noted, the figures are from virtual machines of 8 cores with the delay matrix, each with a site and its generator.
+Eight sites had `peak` at about 2,200 to 2,500 updates/s and 20,000 to 22,000 reads/s each. A restart is SIGKILL, a
+dropped page cache, 3 to 5 s of waiting, and a start.
 
-Commit `cf3d3df` has it, as `startup.warm_up`. While the site recovered, three JDBC clients ran generic reads, updates and
-inserts against a temporary database in the same process.
+## Where the 34 s of one restart went
 
-Nine virtual machines of 4 cores, each with a load generator that was cold too. `peak` at 6,000 updates/s and 27,000
-reads/s, at full rate from the first instant, for 10 s:
+Half of it was the start, mostly before `main`. The site then spent 15 s in the state `catching_up`, while hundreds of
+client connections reconnected after each refusal.
 
-| sites | update p50, ms | update p99, ms |
+### Kept: the heap is allocated in parallel, during recovery
+
+Growing the heap under load stalls every thread, so 0.1.0 started with `-Xms4g -XX:+AlwaysPreTouch`. That is slow with ZGC,
+whose heap is a memory file that one thread fills with `fallocate`. `java -version` with a touched heap of 4 GB, on eight
+machines, in this order:
+
+| collector | time |
+| --- | --- |
+| ZGC, on memory that the machine had never used | 17.5 to 22.5 s |
+| ZGC, again | 5.7 to 7.1 s |
+| Shenandoah | 1.2 to 1.6 s |
+| Shenandoah with transparent huge pages | 0.2 to 0.6 s |
+
+Changing the collector looked like the answer, and was not. Generational Shenandoah has an open crash report for JDK 25
+(adoptium-support issue 1386). With plain Shenandoah on every other site, those four had a read p99 of 2.6 s or more, and the
+four with ZGC 15 to 394 ms; the one log that I read had back-to-back cycles. That was one run, and I did not tune it.
+
+`HeapPrefaulter` keeps ZGC, starts with 128 MB, and reads the memory file's first 4 GB on half of the cores while the site
+recovers. The ports open after 4.8 to 6.0 s instead of 7.1 to 7.7 s. In two earlier restarts the old way
+took 12 and 15 s. It depends on how ZGC lays out its heap; `HeapPrefaulterTest` fails if that changes.
+
+### Kept: handshakes are paced during the catch-up
+
+With `HandshakeThrottle` alone, that state lasted 7 s instead of 15, and the restart 26 s instead of 34. That is one run
+each, on two machines, with a generator that reconnects after each refusal.
+
+PostgreSQL refuses with 57P03 before authentication. Here that would shut out a client that connects and then sets
+`ordo.read_mode = stale`, and it would save only SCRAM, whose cost is at the client. The site's cost is TLS, which comes
+before any refusal. A delay saves both and changes no answer.
+
+### Kept: a log repair does not give up on a source that answers
+
+In several restarts the log stood still for up to 4 s after the peers had connected. A trace showed that
+the repair changed its source two or three times in each of three restarts, and threw away 24 MB of responses each time.
+The source counted as late because the cold site itself was slow, and as silent because later ranges from memory overtook
+the first one from disk. Both rules are fixed in `LogRepair`. The figures below are from before that fix, which was not
+timed.
+
+### Kept: an ahead-of-time cache in the archive
+
+`./ordo package` runs `TrainingRun`, which is generic SQL on three sites, and stores the loaded classes and method
+profiles (JEP 483, 514 and 515). It works with ZGC. It adds 57 MB to the installation and about 45 s to the packaging, so
+a checkout does not have it. Two traps: the class path must have the same order everywhere, and JDK 25 caches adapters as
+machine code for the build machine's CPU, which crashes on another (adoptium-support issue 1507). Those are switched off.
+
+It does not shorten a restart under load measurably. It helps in the first seconds of service.
+
+## Results
+
+Three sites restarted at once, three times, and each ran each build once. The generator keeps its connection after 25006.
+
+| build | start to `active` | entries applied a second, against 4,200 live |
 | --- | --- | --- |
-| just restarted | 219, 202 | 1,661, 1,944 |
-| just restarted, 5 s of warm-up | 167, 174 | 1,694, 1,073 |
-| already under load before (the generator's own cold start) | 136 | 376 |
+| 0.1.0 | 19.6, 19.9, 15.1 s | 13,000, 13,000, 21,000 |
+| heap and handshakes | 10.4, 10.5, 12.0 s | 24,000, 22,000, 17,000 |
+| and the ahead-of-time cache | 9.9, 11.2, 12.6 s | 25,000, 21,000, 18,000 |
 
-In 5 s the warm-up ran only 11,000 to 15,000 statements, far too few to finish compiling. In a rolling restart under load
-it competed with the catch-up: one site ran 994 statements in 8 s. Sites with and without it took the same 3 to 5 s to
-bring their p99 under 300 ms, from about 1.8 s. That figure includes the requests that queued while the clients
-reconnected.
+The rate is counted from the first contact with a majority. Larger batches and parallel decoding were not tried: decoding
+takes under 1 s of CPU in a restart, applying 3 s, and the optimizing compiler 10 to 17 s.
 
-It was removed: it delays every start, and does not reach the target. **The target is missed.** Not tried: a warm-up of
-30 s or more, and JDK 25's ahead-of-time method profiles. Until then, send a restarted site its load gradually.
+For the first 10 s, all eight sites restarted, and then got their full load from the first instant. The builds alternated.
+A p99 is infinite if more than 1% failed.
 
-## Kept: a pre-touched heap
+| build | update p99, ms | failed updates of 178,000 | read p50, ms |
+| --- | --- | --- | --- |
+| 0.1.0 | infinite three times | 3,223, 3,816, 3,036 | 2,077, 3,525, 3,117 |
+| heap and handshakes | 2,423, 1,812, infinite | 1,774, 651, 3,552 | 3,123, 1,981, 1,806 |
+| and the ahead-of-time cache | 3,164, 896, 844 | 0, 0, 0 | 2,701, 1,921, 1,584 |
+| warm sites, cold generators (one run) | 475 | 0 | 0.8 |
 
-On virtual machines, growing the heap under load stalled every thread on page faults, until the site collapsed. A site
-whose heap is 4 GB or more now touches 4 GB at its start, and its collector aims to stay within that.
+**The goal of 300 ms is missed.** The machines saturate: a cold site takes 5 cores instead of 2.6, and 1.9 of them are the
+compilers. A single restarted site beside warm ones is under 300 ms about 5 s after it is active, once it has worked off the
+requests that queued for it.
+
+## Tried: compiler settings
+
+One cold site and its generator, pinned to 5 cores beside another busy process, at 2,222 updates/s and 22,222 reads/s for
+10 s. Each setting ran twice on each of seven machines, in rotation. These are the medians of the 14 p99s, in ms.
+
+| setting | updates | reads |
+| --- | --- | --- |
+| default, with 4 compiler threads | 588 | 3,190 |
+| `-XX:CICompilerCount=2` | 545 | 2,030 |
+| tier 4 thresholds times 4 | 575 | 3,000 |
+| `-XX:Tier3DelayOn=1 -XX:Tier3DelayOff=0` | 588 | 2,920 |
+
+Fewer compiler threads help the reads of a saturated machine. They are not the default, because the catch-up waits for the
+same compiler, and that cost was not measured.
+
+## Removed: a warm-up before the SQL port opens
+
+Commit `cf3d3df` has it, as `startup.warm_up`. While the site recovered, three JDBC clients ran generic statements against
+a temporary database in the same process. On nine machines of 4 cores, at 6,000 updates/s and 27,000 reads/s, the p99 of
+the first 10 s was 1,694 and 1,073 ms with 5 s of it, and 1,661 and 1,944 ms without. It ran only 11,000 to 15,000
+statements in that time, and under load it competed with the catch-up. `TrainingRun` uses its statements.

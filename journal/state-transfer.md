@@ -7,7 +7,7 @@ step, and join at an exact seqno. One TCP connection carries 137 Mbit/s on such 
 
 ## Decisions
 
-**Files, not rows.** A RocksDB checkpoint costs the donor a read and TLS per byte, and is 29 GB instead of 41. Scanning
+**Files, not rows.** A RocksDB checkpoint costs the donor a read and TLS per byte, and is 20 GB instead of 41. Scanning
 rows would cost about 0.5 µs for each of 430 million keys, and the joiner would have to build the files again.
 
 **Install by restarting the site inside its process.** The alternative was to swap the store under a live broadcast.
@@ -38,12 +38,40 @@ on a busy machine. The full data set took 528 s on a quiet machine and 585 s on 
 
 ## Measurements
 
-The figures are in `docs/recovery.md`. The 200 MB/s default was the only rate tried at full size. It is the limit of the
-copy in all six runs, and leaves the 5-minute goal a margin of 130 s. Every rejoin had one update of 0.6 s or more, and
-reads stalled too. The joiner shared the machine with the donor and the generator, so this was not traced to either.
+The current figures are in `docs/recovery.md`.
+
+### Three sites on one machine
+
+With 29 GB of LZ4 files in the page cache, six rejoins took 159 to 167 s, at the default rate of 200 MB/s. The others' p99
+rose by at most 7% in four, and by 24% and 114% in two, in which the virtual machine waited 48 and 449 s for its host's CPUs.
+
+Each of the six had one update of 0.6 to 1.0 s, and reads stalled too. The likely cause is the load generator, whose heap
+was not yet fixed then. Run with those options and **no joiner**, on a very busy machine, it stopped for 0.3 s and for 5.7 s
+while ZGC grew its heap and a safepoint waited. The second stop came after 73 s, which the 175 s rejoin runs would reach and
+the 30 s baselines would not. With a fixed heap, the slowest updates of three rejoins on nine machines took 268, 276 and 467 ms.
+
+### Nine machines
+
+A first run is not in the documentation, because its load ended at 62% of the copy: I had expected 200 MB/s and got 97.
+The others' p99 rose from 152 to 165 ms, and the donor's from 163 to 187 ms. It also showed the write-behind thread
+reading the disk for the range cache, which was fixed before the other two runs.
+
+The donor retransmitted 13 to 16% of its bytes, so I suspected that the copy made it lose protocol packets too, and planned a
+delay-based window. A probe said no: beside 12 plain TCP streams at the network's limit of 123 MB/s, UDP from the donor to a
+third machine lost nothing and was 1 ms later at p99. Fewer streams do not help at 160 ms under the cap either: 6 carried 49
+and 85 MB/s, 8 carried 84 and 97, and 12 carried 52 and 102, on busy machines.
+
+**Three goals were missed over 160 ms:** 310 s instead of 300, 70% of the link instead of 85%, and the donor's p99. For the first
+225 s of the copy, the donor's p99 by second was mostly 140 to 175 ms. Then its median rose from 135 to as much as 284 ms, and
+its reads queued until 65 s after the copy had ended. Two compactions of 800 MB ran then, and took 21 and 25 s where an earlier
+one took 13 s; the host also took more CPU time than in the baseline. So the copy was not the only cause, but it went on at
+full rate. The median of the donor's own commit latency would have been a clean signal for slowing down. That is not built:
+the machines' disks had no room for another run to test it.
+
+### An hour's absence
 
 The hour's absence ran on 4-core machines that the load nearly saturated, before the block cache change in
 `storage-overlay.md`. Logs stayed at their retention, and the copy filled 90% of the 1 Gbit/s link from a donor 40 ms
-away; a 160 ms path was not tried. The goal of a p99 rise under 10% was missed there: the donor (site 8) failed 34,433 of
+away. The goal of a p99 rise under 10% was missed there: the donor (site 8) failed 34,433 of
 675,000 updates, and site 7 failed 28,308 without being involved, as it had at times during the hour. A fixed rate does not
-protect a donor that has no CPU to spare. Pacing the donor by its apply delay would be the next thing to try.
+protect a donor that has no CPU to spare.
