@@ -53,6 +53,9 @@ fell from 650,000-860,000 to 530,000-750,000 rows/s. What remains at a queue's h
 On nine machines at the full peak (one run each), RocksDB had no sample in the event loops, and all of storage was 14 to
 17% of them. `first-free` beside 20,000 updates/s and 20,000 reads/s had a p99 of 149 ms, against 145 ms for all updates.
 
+A count of a 4,000-row table right after many updates went from 24.7 to 1.75 ms, or from 40 to 3.3 times PostgreSQL's
+time. Those are single runs on different machines, with the SQL layer's changes in between.
+
 ## Each step
 
 Single runs side by side on a busy machine, unless noted, so differences under 15% mean little.
@@ -79,7 +82,7 @@ Single runs side by side on a busy machine, unless noted, so differences under 1
   read. A test of the eviction found it.
 - In one of three earlier runs of 507177e, two benchmark processes ended without reporting reads, and their error output
   was not kept. The likely cause was a thread that ended while the benchmark listed `/proc`, which it now tolerates. It
-  did not recur in three runs of that build, or in nine of the next.
+  did not recur in three runs of that build, or in 27 of later ones.
 
 ## Tests
 
