@@ -126,3 +126,7 @@ sequencer's links. Hence the condition that the peer is silent.
 The module was read against the invariant, the model and the design's traps, with no finding against safety. None of the
 changes above touches a rule of the model: they decide only when a site campaigns, appends or asks. One leak was fixed: a
 removed site could still fetch payloads, and request a handover or a configuration.
+
+## Long runs
+
+At f49a3f4, seeds 1 to 200,000 of the broadcast simulation and of the database simulation all passed.
