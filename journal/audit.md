@@ -66,6 +66,13 @@ reading all of an open cursor before each write, because its size has no bound.
 | COPY's text, CSV and binary readers and writers | PostgreSQL 15, on 60,000 random text and CSV inputs under 13 sets of options, with the output of each; the binary format was only read | One fault, below. The other differences are the documented leniencies, a backslash as the last byte of the input, and a header with an unbalanced quote, which Ordo refuses |
 | Savepoints, cursors, deferred constraints, settings, time zones | PostgreSQL 15, on one psql script | Only refusals, and differences that are now documented |
 | Functions on dates, text, JSON and arrays | PostgreSQL 15, on 81 statements of about ten calls each | The same |
+| PL/pgSQL, routines, DDL | PostgreSQL 15, on 79 statements | No wrong result |
+| Paced deletion of SST files | RocksDB's `file/delete_scheduler.cc`, of an older release than ours | No fault. It truncates only a file with one link, so checkpoints and backups keep their content. Ordo lists only checkpoint and download directories, never the store's, which may hold `.trash` files |
+| The changes from d9158f9 to f49a3f4: range cache, leases, outbox, apply pipeline, elections, log tail | The code, against the invariant and the promises; read, not tested | No fault |
+| Three new tests that were loosened after they first failed | Each run with its fix removed | All three still fail then. The misses are in [failover](failover.md) and [flow control](flow-control.md) |
+| Rolling upgrade from d9158f9 | Three sites at 1,000 updates/s, with one site taken back to the old build on the way | The cluster version stayed 1 until the last site ran the new build. The digests and the benchmark's checks agreed |
+
+Not checked again: pgjdbc, and RocksDB's source on flushes, checkpoints and native memory. Only Ordo's use of them was read.
 
 ## Faults found
 

@@ -55,6 +55,14 @@ count only down to 75% of that rate. It forgets the rate after 8 s, to probe aga
 commits, not a third, because it still sees more delay than the others. A much slower site costs an overloaded cluster up
 to a quarter of its throughput for nothing. The starved machines above, whose cores went to refusing, were not measured again.
 
+Both tests failed as first written, and were then loosened. No document promises either figure.
+
+- The slower site was to get a fifth of the commits. That is still missed (4,100 of 21,443), and the test asks for a sixth.
+- The restarted site was 3 s behind, which was cut to 2 s. The audit restored 3 s, which the final code passes narrowly:
+  backlogs of 1, 2, 3 and 4 s take up to 2, 6, 12 and 17 s, and the test allows 12 s.
+
+Without the headroom both fail: the share is 5%, and a site that is 2 s behind has not caught up after 40 s.
+
 | Finding | Cause | Change |
 | --- | --- | --- |
 | With 10 ms of apply time a transaction, answers took 2.1 to 2.5 s | The least window, 64 at each site, is itself a queue of 2 s | It falls to 2 when the majority's delay passes 800 ms. A threshold of 400 ms would have refused parallel bulk loads |

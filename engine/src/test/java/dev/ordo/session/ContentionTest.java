@@ -165,7 +165,7 @@ class ContentionTest {
         cluster.getSites().forEach(site -> site.applyNanosPerMessage = 500_000);
         offerUpdates(2, Duration.ofSeconds(1));
         long seqno = cluster.getSite(3).engine.getAppliedSeqno();
-        offerUpdates(2, Duration.ofSeconds(2));
+        offerUpdates(2, Duration.ofSeconds(3));
         cluster.getSite(3).restartAt(seqno);
 
         Results results = offerUpdates(2, Duration.ofSeconds(12));
