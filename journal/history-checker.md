@@ -80,9 +80,23 @@ hit the usual sequencer, also while it is still recovering.
 | --- | --- | --- | --- |
 | Seed 1 | `90c9a74` | 55 | The first check reported 903 refusals and two stalls. All were at the two sites that fault 54 had cut off: the partition began 5.6 s late, and the script that matches the probes' gaps to faults looked only 5 s ahead. With that window, the same history passes. The rail checks and `ordo_verify` passed. One generator exited at its start on a 57P03, so generators ran for 89.5% of the time |
 | Single faults | `d6fdbff` | 18 | All checks passed, but the targets were missed; see below |
+| Seed 2 | `c34d221` | 55 | The first check failed P4 and P5. Each power loss had delayed the later partitions, by 8.6 s in the end, so three had no window and one had a wrong one. With windows matched by shape, 238 refusals and 7 stalls remained, all while a bridge was itself paused and no majority existed. With the rule that a bridge's outage excuses all sites, the history passes. The rail checks and `ordo_verify` passed. Partitions that cut off the sequencer stalled commits for up to 1.8 s |
+| Single faults | `358912d` | 18 | All checks passed. The figures are in [testing](../docs/testing.md#single-faults) |
+| Seed 3 | `f49a3f4` | 0 | Void: the faults were never started, and the recorder timed out |
+| Seed 3 | `f49a3f4` | 55 | **Failed**: 462 refusals and a stall of 6.9 s at site 1; see below. All other checks passed |
+| Seed 4 | `f49a3f4` | 55 | All checks passed, with no correction of the windows |
 | Rolling upgrade | `d9158f9` to `4b63fbe` | 9 | All checks passed, and no update failed at the other sites. The cluster version rose to 2 |
 
-The checks passed while the generators showed three faults that the checks do not count, because 53000 is a legal
+In seed 3, site 1 kept only its link to site 2 for 4.1 s. Site 2 had been killed 9 s before, listened again 1.5 s into the
+partition, and was rejoining until 1.8 s after it. The script had counted site 1 as connected, although
+`sequencer-one-link` excuses such a site. Under the rule that a site with one link is unavailable if its only peer is, the
+same history passes, with the other eight sites unexcused. Someone other than its author reviewed that rule. Site 1 needed
+4.6 s from `catching_up` to `active`, 2.7 s of them after the partition had ended; the cause was not examined.
+
+So three of the random runs passed only after a correction of their fault windows, each time for a fault that had
+happened otherwise than scheduled. No correction touched a check of the order, of durability or of the rows.
+
+In the first two runs, the checks passed while the generators showed three faults that the checks do not count, because 53000 is a legal
 answer and the stalls were under 3 s:
 
 - When four followers died and the quorum moved farther away, admission control took the latency for a queue. It refused
@@ -91,7 +105,9 @@ answer and the stalls were under 3 s:
 - Under a bridge, 6,600 and 36,500 requests timed out. Part of that was the generator: its 563 connections a site carry
   the peak only up to a latency of 250 ms. Later runs have 1,200.
 
-The import that these runs started from was copied wrongly to eight sites: one table file differs by site. Those sites
+`bf65e48` fixed the stalls and the loss of four followers, later commits the refusals after an isolation, and no request has timed out under a bridge since.
+
+The import that the first two runs started from was copied wrongly to eight sites: one table file differs by site. Those sites
 reported a damaged store and copied the rows, in the single-fault run during its first 30 s.
 
 ### A freshly copied directory
@@ -113,8 +129,11 @@ stalled for 2.3 s at a time. `1b88e11` replaces it.
 
 | Design | Result |
 | --- | --- |
-| Links capped at 1.5 Mbit/s, and 160 clients a site that write 1 KB each | No throttle, but a collapse: for 30 s nearly all answers were 25006, 57P03 or 40003. It ended 0.4 s after the cap. `203a26e` did not cure it |
+| Links capped at 1.5 Mbit/s, and 160 clients a site that write 1 KB each | No throttle, but a collapse: for 30 s nearly all answers were 25006, 57P03 or 40003. It ended 0.4 s after the cap. It failed twice after `203a26e`. After `bf65e48` it passed twice, and failed the three times that it ran later. This is `overload-links` |
 | 160 clients a site on one row, each replay generating 4,000 rows | Statements ran for over 500 ms, so they were not replayed, and the scenario did not expect their 40001. Sites lost their leases, and answers took up to 4.3 s |
 | The same with 2,000 rows, and 40001 accepted during the overload | Every site throttles, and admits all clients 2 s later. This is `overload` |
 
 With the line that reopens the window removed from `AdmissionControl`, the scenario fails with 288 refusals.
+
+On nine machines, bursts of 120,000 updates/s for 8 s overloaded only the first of three runs, and no update failed after
+any of them. The bursts of 200,000/s are in [testing](../docs/testing.md#other-runs).
