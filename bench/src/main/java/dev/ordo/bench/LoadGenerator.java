@@ -96,10 +96,10 @@ public final class LoadGenerator {
                 (updateRate * (ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1) + settings.readRate())
                         * settings.endpoints().size()
                         / settings.siteCount();
-        int loopCount = Math.clamp(
-                (long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP),
-                1,
-                Runtime.getRuntime().availableProcessors());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        // A request to a lightly loaded site has to wake its thread, so many sites need more loops than their rate.
+        int minLoopCount = Math.clamp(settings.endpoints().size(), 1, Math.max(1, coreCount / 4));
+        int loopCount = Math.clamp((long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP), minLoopCount, coreCount);
         for (int index = 0; index < loopCount; index++) {
             loops.add(new EventLoop("generator-" + index));
         }
