@@ -68,5 +68,5 @@ the hot rows' locks. Galera had 6 s of warm-up, and 15 s for `uniform`. Neither 
 
 ## Next
 
-Fewer wake-ups for each request, and a cheaper range read than a RocksDB seek in every sorted run. On machines without
+[request-path.md](request-path.md) continues this, and shows that the guess about wake-ups was wrong. On machines without
 a user-space network, about 1.5 of the 6.5 cores come back by themselves.

@@ -79,3 +79,42 @@ A per-second record of one far site, with 124 ms of network delay, showed an upd
 The update p99 of the whole cluster is about the 95th percentile of the two far sites, so one slow machine there decides it.
 With a machine 1.5 times slower than the rest at site 8, two runs of over 2 minutes gave 146 and 169 ms. We replaced that machine, and
 moved the data from a loop device to the machines' own disks. The next four runs, of 22 s, gave 132 to 136 ms.
+
+## Longer runs
+
+With compactions [staggered between the sites](compaction-pacing.md), 10 minutes on a store that had outgrown the range
+cache (scale 4 and 6 million sales, after a restart) gave an update p99 of 151 ms and a maximum of 273 ms. `client-io` took
+1.5 to 2.0 cores there, against 1.1 to 1.4 with everything cached. In 30 minutes from a fresh load, these were the means of
+each second's update p99, in ms:
+
+| Minutes | Site 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 14 to 16 | 79 | 118 | 126 | 114 | 124 | 112 | 113 | 134 | 142 |
+| 20 to 22 | 81 | 121 | 132 | 115 | 128 | 111 | 132 | 179 | 163 |
+
+All sites hold the same data, so its growth would have slowed all nine. Over the whole run the hosts took 0.63 and 0.31 core
+from sites 8 and 9, and at most 0.21 from the others. We did not record that by the minute.
+
+## The total over `baseline`
+
+Nine sites on one otherwise idle machine of 32 cores, `peak` at 20,000 updates/s and 20,000 reads/s, scale 0.5, 25 s of
+warm-up and 15 s measured. The commits alternated, each with its own generator. All checks passed.
+
+| | `baseline` | f49a3f4 |
+| --- | --- | --- |
+| Commits/s | 15,582, 15,718, 15,730 | 18,327, 18,388, 18,381 |
+| `sell_inventory` commits/s, of 4,000 | 1,180, 1,367, 1,367 | all |
+| Failed updates | 17%, 14%, 14% | none |
+| Update p50, ms | 4,813, 4,633, 4,612 | 113, 114, 114 |
+| Update p99, ms | infinite | 155, 174, 218 |
+| Read p99, ms | 2,601, 123, 98 | 55, 148, 290 |
+
+That read p99 is far above the 6 ms that [a warm cluster](one-machine.md) once gave, and `ordo demo` had become worse in the
+same way. It was the generator, not the sites: the old generator measured 2.8 ms against the same processes. One process that
+drives nine lightly loaded sites pays for a wake-up with most requests, so its event loops ran at over 70% and fell behind. It now
+starts a loop for each site, up to a quarter of the cores. A generator for one site is unchanged. The table above was not repeated.
+
+| 7,000 updates/s and 14,000 reads/s; alternating runs of 8 s | Generator, cores | Update p99, ms | Read p99, ms |
+| --- | --- | --- | --- |
+| 3 loops | 2.2, 2.1 | 169, 155 | 223, 63 |
+| 8 loops | 3.2, 3.3, 3.2 | 131, 131, 133 | 1.2, 1.5, 2.4 |
