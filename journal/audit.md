@@ -91,6 +91,27 @@ Not checked again: pgjdbc, and RocksDB's source on flushes, checkpoints and nati
 | Leak | The salt of an unknown user differed between sites | Each process drew its own key | The key is the monitor password, the one secret that all sites already share. A verifier as the key would have allowed an offline attack on an administrator's password |
 | A mistyped id looked like success | `SCHEMA CHANGE CANCEL 123456` | | 42704 |
 
+## A newcomer's path
+
+On a fresh clone of ae6155d with an empty Maven cache, `./ordo demo` passed its checks in 178 s on 32 cores and in 285 s on
+2, including the build. The machine was busy, and the latencies were seconds. The documents' commands for the local cluster,
+the benchmark, histories, the ledger example, packaging, installation, backup, import, membership, one fault test and one
+simulation seed all succeeded. Not run: those that need root or systemd, the nine-site fault tests, the 40 GB scripts, the
+long simulations, spin, sqllogictest, the store's benchmark and `./ordo test`.
+
+The demo at its peak on an idle machine of 32 cores, three runs of each commit in turn, in ms:
+
+| | d9158f9 | 315634b |
+| --- | --- | --- |
+| Updates, p50 | 113, 113, 116 | 110, 110, 111 |
+| Updates, p99 | 135, 135, 140 | 133, 136, 155 |
+| Reads, p50 | 0.43, 0.45, 0.47 | 0.42, 0.43, 0.46 |
+| Reads, p99 | 2.0, 2.2, 2.9 | 6.5, 20, 88 |
+| Reads, p99, while a site is killed and restarted | 5.2, 6.8, 7.9 | 169, 175, 335 |
+| Processor time of the whole demo, s | 1,837, 1,910, 2,117 | 1,494, 1,521, 1,665 |
+
+The reads' tail became worse. Both the sites and the load generator changed in between, and these runs do not separate them.
+
 ## The work budget
 
 Charging each consumer, as the first audit did for strings and numerics, misses whichever one is forgotten. The budget

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No transaction halts or stalls a site, or makes sites decide differently. */
@@ -66,13 +67,15 @@ class SiteProtectionTest {
 
     /** The first execution is cheap, because the counter is 0. */
     @ParameterizedTest
-    @ValueSource(strings = {"ln(i::numeric(1000, 990))", "(1e60000 + i) / (1e50000 + 7)"})
-    void chargesExpensiveFunctionsToReplayBudget(String expression) {
+    @CsvSource(
+            delimiter = '|',
+            value = {"ln(i::numeric(1000, 990)) | maxRowCount", "(1e60000 + i) / (1e50000 + 7) | maxWorkUnits"})
+    void chargesExpensiveFunctionsToReplayBudget(String expression, String expectedLimit) {
         client.executeHeld("UPDATE counters SET value = (SELECT count(%s) FROM generate_series(1, value) i)"
                 .formatted(expression));
         otherClient.run("UPDATE counters SET value = 500");
 
-        assertThat(catchError(client::commit).detail()).containsPattern("replay exceeds (maxRowCount|maxWorkUnits)");
+        assertThat(catchError(client::commit).detail()).contains("replay exceeds " + expectedLimit);
     }
 
     @Test
