@@ -85,6 +85,7 @@ hit the usual sequencer, also while it is still recovering.
 | Seed 3 | `f49a3f4` | 0 | Void: the faults were never started, and the recorder timed out |
 | Seed 3 | `f49a3f4` | 55 | **Failed**: 462 refusals and a stall of 6.9 s at site 1; see below. All other checks passed |
 | Seed 4 | `f49a3f4` | 55 | All checks passed, with no correction of the windows |
+| Rolling upgrade | `d9158f9` to `f49a3f4` | 9 | **Failed** `AVAILABILITY`: five 57P01 at site 8, which ended 147 to 168 ms before its SIGTERM was logged. Its clock was then measured 256 ms ahead of the recorder's, and a window's margin is 100 ms. The history was not checked again. All other checks passed, and the cluster version rose to 2 |
 | Rolling upgrade | `d9158f9` to `4b63fbe` | 9 | All checks passed, and no update failed at the other sites. The cluster version rose to 2 |
 
 In seed 3, site 1 kept only its link to site 2 for 4.1 s. Site 2 had been killed 9 s before, listened again 1.5 s into the
@@ -92,6 +93,9 @@ partition, and was rejoining until 1.8 s after it. The script had counted site 1
 `sequencer-one-link` excuses such a site. Under the rule that a site with one link is unavailable if its only peer is, the
 same history passes, with the other eight sites unexcused. Someone other than its author reviewed that rule. Site 1 needed
 4.6 s from `catching_up` to `active`, 2.7 s of them after the partition had ended; the cause was not examined.
+
+After two hours, the sites' clocks differed from the recorder's by -30 to 256 ms. That shifts the fault windows, but no
+check of order, because one recorder took all times. The next runs should measure the offsets first.
 
 So three of the random runs passed only after a correction of their fault windows, each time for a fault that had
 happened otherwise than scheduled. No correction touched a check of the order, of durability or of the rows.
