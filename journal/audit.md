@@ -70,6 +70,7 @@ reading all of an open cursor before each write, because its size has no bound.
 | Paced deletion of SST files | RocksDB's `file/delete_scheduler.cc`, of an older release than ours | No fault. It truncates only a file with one link, so checkpoints and backups keep their content. Ordo lists only checkpoint and download directories, never the store's, which may hold `.trash` files |
 | The changes from d9158f9 to f49a3f4: range cache, leases, outbox, apply pipeline, elections, log tail | The code, against the invariant and the promises; read, not tested | No fault |
 | Three new tests that were loosened after they first failed | Each run with its fix removed | All three still fail then. The misses are in [failover](failover.md) and [flow control](flow-control.md) |
+| Restoring a dump, with atomic COPY | `pg_dump` of PostgreSQL 15: 126 MB, two tables of 500,000 rows, a foreign key | It took 37 s on three sites. A join's count and checksum equal PostgreSQL's |
 | Rolling upgrade from d9158f9 | Three sites at 1,000 updates/s, with one site taken back to the old build on the way | The cluster version stayed 1 until the last site ran the new build. The digests and the benchmark's checks agreed |
 
 Not checked again: pgjdbc, and RocksDB's source on flushes, checkpoints and native memory. Only Ordo's use of them was read.
