@@ -112,6 +112,7 @@ The demo at its peak on an idle machine of 32 cores, three runs of each commit i
 | Processor time of the whole demo, s | 1,837, 1,910, 2,117 | 1,494, 1,521, 1,665 |
 
 The reads' tail became worse. Both the sites and the load generator changed in between, and these runs do not separate them.
+[Later runs](request-path.md#the-total-over-baseline) traced it to the generator, which is corrected.
 
 ## The work budget
 

@@ -86,3 +86,12 @@ The sequencer sees the gap in the origin's counters, and its nearest peer has th
 now asks that peer after 5 ms, with the message that followers already use, so older sites answer it too. Three runs of
 14 to 40 s at MTU 60,000 then had a p99 of 134 to 142 ms and a p99.9 of 144 to 184 ms. The longest time without a commit at
 any site was 137 ms. That is what two lost seqno messages cost, since they are fetched from a peer's log after 100 ms.
+
+## At an MTU of 1,500
+
+Nine machines, 0.1% loss on each, `peak` at 20,000 updates/s. The two rows are from different machines.
+
+| Commit | Reads/s | Update p99, ms | p99.9, ms | Longest time without a commit at a site, ms |
+| --- | --- | --- | --- | --- |
+| d9158f9, runs of 20 s | none | 148, 137, 148, 172 | 502, 441, 208, 500 | 485 |
+| f49a3f4, runs of 30 s | 200,000 | 147, 153, 136 | 176, 175, 187 | 174 |
