@@ -83,9 +83,7 @@ class ReplayBudgetTest {
             })
     void reservesMemoryWhileAResultGrows(String expression) {
         MemoryBudget memory = cluster.getSite(1).engine.openConnection(client).site.memory;
-        for (long byteCount = 1L << 50; byteCount > 0; byteCount /= 2) {
-            memory.tryReserve(byteCount);
-        }
+        MemoryBudgets.reserveAll(memory);
         memory.release(8 << 20);
 
         assertThat(catchError(() -> client.run("SELECT " + expression + " IS NULL FROM counters"))

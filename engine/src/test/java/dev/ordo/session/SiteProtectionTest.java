@@ -155,9 +155,7 @@ class SiteProtectionTest {
             })
     void chargesLargeValueToMemoryBudget(String expression) {
         MemoryBudget memory = cluster.getSite(1).engine.openConnection(client).site.memory;
-        for (long byteCount = 1L << 50; byteCount > 0; byteCount /= 2) {
-            memory.tryReserve(byteCount);
-        }
+        MemoryBudgets.reserveAll(memory);
 
         assertThat(catchError(() -> client.run("SELECT length(" + expression + ") FROM counters"))
                         .state())
