@@ -133,3 +133,10 @@ removed site could still fetch payloads, and request a handover or a configurati
 ## Long runs
 
 At f49a3f4, seeds 1 to 200,000 of the broadcast simulation and of the database simulation all passed.
+
+## A replaced test schedule
+
+`ClientGuaranteesTest.keepsTheBoundWhenALateCommitWaitsForACutOffAttachedSite` expected 40003 within 3 s, with the origin's
+deliveries delayed by 2,500 ms and its submissions by 300 ms. That schedule now commits, and is kept as
+`commitsWhenALateCommitFollowsOnlyExpiredLeasesOfAnAttachedSite`. The old test delays submissions by 2,400 ms instead, with
+the same assertion and bound. The change was reviewed independently of its author, and found as strict.
