@@ -34,9 +34,11 @@ class ArchitectureTest {
         "log, ''",
         "transport, ''",
         "statemachine, sql storage broadcast",
-        "session, sql storage broadcast statemachine",
-        "pgwire, sql session",
-        "recovery, sql storage broadcast statemachine session log transport server.config"
+        "coordinator, sql storage broadcast statemachine",
+        "transaction, sql storage broadcast statemachine coordinator",
+        "session, sql storage broadcast statemachine coordinator transaction",
+        "pgwire, sql coordinator transaction session",
+        "recovery, sql storage broadcast statemachine coordinator transaction session log transport server.config"
     })
     void componentUsesOnlyLowerComponents(String component, String dependencies) {
         String[] allowedPackages = Stream.concat(Stream.of(component), Arrays.stream(dependencies.split(" ", -1)))

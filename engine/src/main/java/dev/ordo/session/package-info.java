@@ -1,7 +1,6 @@
 /**
- * The services that all client sessions of a site share: transactions on local snapshots, submission to the order,
- * leases, client attachments and admission control. {@link dev.ordo.session.Engine} is the entry point. Nothing here
- * starts a thread, reads a clock or performs I/O except through the interfaces that the engine is given.
+ * One client's session: transaction blocks, prepared statements, portals, settings and COPY. {@link
+ * dev.ordo.session.ClientSession} is the entry point. Nothing here starts a thread or touches a socket.
  */
 @NullMarked
 package dev.ordo.session;

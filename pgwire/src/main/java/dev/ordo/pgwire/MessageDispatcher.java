@@ -2,8 +2,8 @@ package dev.ordo.pgwire;
 
 import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
-import dev.ordo.session.client.ClientSession;
-import dev.ordo.session.client.Formats;
+import dev.ordo.session.ClientSession;
+import dev.ordo.session.Formats;
 import dev.ordo.sql.error.SqlException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.client.ClientSession;
-import dev.ordo.session.client.Formats;
-import dev.ordo.session.client.ResponseWriter;
+import dev.ordo.session.ClientSession;
+import dev.ordo.session.Formats;
+import dev.ordo.session.ResponseWriter;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.WireFormat;

@@ -1,6 +1,6 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.client.ClientSessionFactory;
+import dev.ordo.session.ClientSessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

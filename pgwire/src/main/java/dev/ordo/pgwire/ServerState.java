@@ -1,6 +1,6 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.client.ClientSessionFactory;
+import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.client.ClientSession;
-import dev.ordo.session.client.Suspension;
+import dev.ordo.session.ClientSession;
+import dev.ordo.session.Suspension;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,7 +1,7 @@
 package dev.ordo.pgwire;
 
-import dev.ordo.session.LocalEngine;
-import dev.ordo.session.client.ClientSessionFactory;
+import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.transaction.LocalEngine;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;

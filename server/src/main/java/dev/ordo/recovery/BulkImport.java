@@ -2,7 +2,6 @@ package dev.ordo.recovery;
 
 import com.google.common.io.ByteSource;
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.session.Engine;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement;
@@ -23,6 +22,7 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.storage.StoreOptions;
 import dev.ordo.storage.StoreWriter;
+import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

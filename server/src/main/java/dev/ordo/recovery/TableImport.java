@@ -1,7 +1,7 @@
 package dev.ordo.recovery;
 
-import dev.ordo.session.client.copy.CopyOptions;
-import dev.ordo.session.client.copy.CopyRowDecoder;
+import dev.ordo.session.copy.CopyOptions;
+import dev.ordo.session.copy.CopyRowDecoder;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.ast.QualifiedName;

@@ -1,6 +1,6 @@
 package dev.ordo.server;
 
-import dev.ordo.session.Scheduler;
+import dev.ordo.coordinator.Scheduler;
 
 /** Runs the engine's batches on the protocol thread, which sends them, and its other tasks on the timer thread. */
 record EngineScheduler(SystemScheduler timer, ProtocolThread protocolThread) implements Scheduler {

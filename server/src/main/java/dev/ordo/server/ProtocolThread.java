@@ -95,7 +95,7 @@ final class ProtocolThread implements AutoCloseable {
         });
     }
 
-    /** Implements {@link dev.ordo.session.Scheduler#scheduleBatch}. Under steady load it causes no wake-up. */
+    /** Implements {@link dev.ordo.coordinator.Scheduler#scheduleBatch}. Under steady load it causes no wake-up. */
     void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
         batchRequest = new BatchRequest(task, previousNanos, intervalNanos);
         if (!isPollingForBatch) {

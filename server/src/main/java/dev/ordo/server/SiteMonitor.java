@@ -16,7 +16,7 @@ import dev.ordo.server.status.SiteStatus.Member;
 import dev.ordo.server.status.SiteStatus.ViewChange;
 import dev.ordo.server.status.StatusJson;
 import dev.ordo.server.status.ViewDescriptions;
-import dev.ordo.session.EngineStatistics;
+import dev.ordo.transaction.EngineStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.ordo.server;
 
-import dev.ordo.session.Scheduler;
+import dev.ordo.coordinator.Scheduler;
 import java.time.Instant;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;

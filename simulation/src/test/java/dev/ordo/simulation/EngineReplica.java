@@ -6,13 +6,13 @@ import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.Channel;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
-import dev.ordo.session.Cluster;
-import dev.ordo.session.Engine;
-import dev.ordo.session.EngineConfig;
-import dev.ordo.session.Scheduler;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.Engine;
+import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayDeque;
 import java.util.List;
 

@@ -3,10 +3,10 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.session.Engine;
-import dev.ordo.session.EngineConfig;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.transaction.Engine;
+import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package dev.ordo.server.config;
 
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.OrderState;
-import dev.ordo.session.Engine;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreOptions;
+import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package dev.ordo.server.status;
 
 import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.pgwire.PgServerStatistics;
-import dev.ordo.session.EngineStatistics;
 import dev.ordo.storage.StoreStatistics;
+import dev.ordo.transaction.EngineStatistics;
 import dev.ordo.transport.TransportCounters;
 
 /** The counters and gauges of a site's components at one moment. */

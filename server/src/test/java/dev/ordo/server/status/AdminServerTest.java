@@ -3,9 +3,9 @@ package dev.ordo.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.SiteConfiguration;
-import dev.ordo.session.HotRow;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;

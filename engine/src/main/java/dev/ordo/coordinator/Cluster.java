@@ -1,0 +1,31 @@
+package dev.ordo.coordinator;
+
+import java.util.List;
+
+/** What an {@link Engine} needs from the other sites. All methods are thread-safe and return without blocking. */
+public interface Cluster {
+    /**
+     * A voting site, as the local site sees it.
+     *
+     * @param state for {@code ordo_sites}, such as {@code active} or {@code unreachable}
+     */
+    public record Site(int id, String name, String state, boolean isSequencer) {}
+
+    /** Submits payload to the total order. Within an epoch, payloads are delivered once and in submission order. */
+    void submit(byte[] payload);
+
+    /** Stops resubmitting the payloads submitted so far. Each of them may or may not be delivered. */
+    void endEpoch();
+
+    /** Sends a small message to {@link Engine#handlePeerMessage} at siteId. It may be lost, duplicated or reordered. */
+    void sendToPeer(int siteId, byte[] message);
+
+    /** Returns the sites of the configuration, this one included, in id order. */
+    List<Site> getSites();
+
+    /** Returns whether this site exchanges messages with a majority, even if the order is stalled. */
+    boolean hasMajority();
+
+    /** Reports that this site's state digest at seqno differs from a majority's. The engine has stopped serving. */
+    void reportDivergence(long seqno);
+}

@@ -1,0 +1,32 @@
+package dev.ordo.coordinator;
+
+/** The clocks and the timer of an {@link Engine}. All methods are thread-safe. */
+public interface Scheduler {
+    /** Returns the monotonic time, as {@link System#nanoTime()} does. */
+    long getNanoTime();
+
+    /** Returns the wall-clock time in microseconds since 1970-01-01 UTC. */
+    long getWallClockMicros();
+
+    /** Runs task after delayNanos, which may be 0. Tasks are short, never block, and run one at a time. */
+    void schedule(Runnable task, long delayNanos);
+
+    /**
+     * As {@link #schedule} without a delay, but it may save a wake-up by running task on the calling thread, if no other
+     * task is running. One thread calls it, and its tasks keep their order.
+     *
+     * @param isCallerIdle whether the caller has time for that
+     */
+    default void dispatch(Runnable task, boolean isCallerIdle) {
+        schedule(task, 0);
+    }
+
+    /**
+     * Runs task, which submits payloads, about intervalNanos after its previous run at previousNanos. An implementation
+     * may run it beside the other tasks, half an interval early, or later, so that the payloads share packets
+     * with other messages. The caller schedules it again only once it has started.
+     */
+    default void scheduleBatch(Runnable task, long previousNanos, long intervalNanos) {
+        schedule(task, Math.max(0, previousNanos + intervalNanos - getNanoTime()));
+    }
+}

@@ -1,0 +1,124 @@
+package dev.ordo.coordinator.commit;
+
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out sequence values from blocks that this site has reserved through the order. The next block is reserved when
+ * half of a block is used, and blocks grow with demand, so only a sequence's first use at a site waits. Thread-safe.
+ */
+public final class SequenceBlocks {
+    private static final int MIN_BLOCK_SIZE = 32;
+    private static final int MAX_BLOCK_SIZE = 1 << 18;
+
+    /** Blocks grow until one lasts this long. */
+    private static final long TARGET_BLOCK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A block holds at most this fraction of a sequence's values, so that sites do not exhaust a short one. */
+    private static final int MAX_RANGE_DIVISOR = 1024;
+
+    private final Scheduler scheduler;
+    private final Submitter submitter;
+    private final ConcurrentHashMap<Integer, Supply> suppliesByOid = new ConcurrentHashMap<>();
+
+    public SequenceBlocks(Scheduler scheduler, Submitter submitter) {
+        this.scheduler = scheduler;
+        this.submitter = submitter;
+    }
+
+    /** Returns the next value of a committed sequence. Without a reserved value, it blocks if mode allows that. */
+    public long nextValue(Sequence sequence, ReadMode mode) {
+        Supply supply = suppliesByOid.get(sequence.oid());
+        if (supply == null || supply.sequence.generation() < sequence.generation()) {
+            supply = suppliesByOid.merge(
+                    sequence.oid(),
+                    new Supply(sequence),
+                    (known, added) -> known.sequence.generation() < added.sequence.generation() ? added : known);
+        }
+        if (supply.sequence.generation() != sequence.generation()) {
+            supply = new Supply(sequence); // The snapshot is outdated, and the reservation will say so.
+        }
+        while (true) {
+            CompletableFuture<Submitter.Delivery> reservation;
+            synchronized (supply) {
+                if (supply.remainingCount > 0) {
+                    return supply.takeValue();
+                }
+                reservation = supply.reserveBlock();
+            }
+            if (mode == ReadMode.NON_BLOCKING) {
+                throw WouldBlockException.INSTANCE;
+            }
+            Futures.getOutcome(reservation.join());
+        }
+    }
+
+    /** The reserved values of one generation of a sequence. Guarded by its monitor. */
+    private final class Supply {
+        final Sequence sequence;
+        final int maxBlockSize;
+        final ArrayDeque<Outcome.Block> blocks = new ArrayDeque<>();
+        long usedCountOfFirstBlock;
+        long remainingCount;
+        int blockSize;
+        long lastReservationNanos;
+
+        @Nullable
+        CompletableFuture<Submitter.Delivery> reservation;
+
+        Supply(Sequence sequence) {
+            this.sequence = sequence;
+            double valueCount =
+                    ((double) sequence.maxValue() - sequence.minValue()) / Math.abs((double) sequence.increment());
+            maxBlockSize = Math.clamp((long) (valueCount / MAX_RANGE_DIVISOR), 1, MAX_BLOCK_SIZE);
+            blockSize = Math.min(MIN_BLOCK_SIZE, maxBlockSize);
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // If reserving ahead fails, a later call tries again.
+        long takeValue() {
+            Outcome.Block block = blocks.element();
+            long value = block.firstValue() + usedCountOfFirstBlock * sequence.increment();
+            if (++usedCountOfFirstBlock == block.valueCount()) {
+                blocks.remove();
+                usedCountOfFirstBlock = 0;
+            }
+            if (--remainingCount < blockSize / 2) {
+                reserveBlock();
+            }
+            return value;
+        }
+
+        /** Returns the pending reservation, or a new one. It completes after its block has been added. */
+        CompletableFuture<Submitter.Delivery> reserveBlock() {
+            if (reservation != null && !reservation.isDone()) {
+                return reservation;
+            }
+            long nowNanos = scheduler.getNanoTime();
+            if (reservation != null && nowNanos - lastReservationNanos < TARGET_BLOCK_NANOS) {
+                blockSize = Math.min(blockSize * 4, maxBlockSize);
+            }
+            lastReservationNanos = nowNanos;
+            reservation = submitter
+                    .submit(new Message.ReserveSequence(sequence.oid(), sequence.generation(), blockSize))
+                    .thenApply(this::addBlock);
+            return reservation;
+        }
+
+        private synchronized Submitter.Delivery addBlock(Submitter.Delivery delivery) {
+            if (delivery instanceof Submitter.Applied applied && applied.outcome() instanceof Outcome.Block block) {
+                blocks.add(block);
+                remainingCount += block.valueCount();
+            }
+            return delivery;
+        }
+    }
+}

@@ -1,0 +1,291 @@
+package dev.ordo.coordinator.consistency;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.coordinator.Counters;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.statemachine.AttachmentTable;
+import dev.ordo.statemachine.Message;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a client's own commits visible at every site where it reads.
+ *
+ * <p>A client reads at a site only after its attach message is applied there, which covers all earlier commits. A later
+ * commit is acknowledged only when each other site of the client has reported that it applied it, or when every lease
+ * that the site got before the commit has expired. Methods run on the scheduler unless they say otherwise.
+ */
+public final class Attachments {
+    /** A client is detached after one to two such periods without a transaction at this site. */
+    private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A client identity at this site. Thread-safe. */
+    public static final class LocalClient {
+        private final String identity;
+        private volatile boolean isAttached;
+        private volatile boolean isUsed = true;
+
+        /** Set before the detach message is sent. The client then needs a new instance, and a new attach. */
+        private volatile boolean isRetired;
+
+        private @Nullable CompletableFuture<Void> pendingAttach;
+
+        private LocalClient(String identity) {
+            this.identity = identity;
+        }
+
+        public String getIdentity() {
+            return identity;
+        }
+
+        public boolean isRetired() {
+            return isRetired;
+        }
+
+        /** Returns whether the client may read here, and postpones its detach. */
+        public boolean touchIfAttached() {
+            if (!isUsed) {
+                isUsed = true;
+            }
+            return isAttached && !isRetired;
+        }
+    }
+
+    /** The replicated attachments of one client. */
+    private static final class AttachedSites {
+        /** A bit for each site. */
+        volatile long sites;
+
+        /** The seqno of its attach at this site. */
+        long localAttachSeqno;
+    }
+
+    /** A commit that waits for one site. */
+    private record Waiter(long seqno, long deadlineNanos, Runnable release) {}
+
+    /** A commit that waits for all other sites of its client. */
+    private final class VisibilityWait {
+        final long startNanos = scheduler.getNanoTime();
+        final Consumer<Boolean> listener;
+        int remainingSiteCount;
+        boolean isFinished;
+
+        VisibilityWait(int siteCount, Consumer<Boolean> listener) {
+            this.remainingSiteCount = siteCount;
+            this.listener = listener;
+        }
+
+        void releaseSite() {
+            if (--remainingSiteCount == 0) {
+                finish(true);
+            }
+        }
+
+        void finish(boolean isVisible) {
+            if (!isFinished) {
+                isFinished = true;
+                counters.attachmentWaits.increment();
+                counters.attachmentWaitNanos.add(scheduler.getNanoTime() - startNanos);
+                listener.accept(isVisible);
+            }
+        }
+    }
+
+    private final int siteId;
+    private final PeerProgress progress;
+    private final Scheduler scheduler;
+    private final Submitter submitter;
+    private final Counters counters;
+    private final ConcurrentHashMap<String, LocalClient> localClients = new ConcurrentHashMap<>();
+    private final Map<String, AttachedSites> attachedSitesByClient = new ConcurrentHashMap<>();
+
+    private final List<PeerLease> leasesBySite = new ArrayList<>();
+
+    /** By site: the number of clients that are attached both there and here. */
+    private final int[] sharedClientCountBySite = new int[Configuration.MAX_SITE_ID + 1];
+
+    /** By site, in seqno order. */
+    private final List<ArrayDeque<Waiter>> waitersBySite = new ArrayList<>();
+
+    private long nextIdleCheckNanos;
+
+    public Attachments(
+            int siteId,
+            Store store,
+            PeerProgress progress,
+            Scheduler scheduler,
+            Submitter submitter,
+            Counters counters) {
+        this.siteId = siteId;
+        this.progress = progress;
+        this.scheduler = scheduler;
+        this.submitter = submitter;
+        this.counters = counters;
+        long nowNanos = scheduler.getNanoTime();
+        nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
+        for (int id = 0; id <= Configuration.MAX_SITE_ID; id++) {
+            waitersBySite.add(new ArrayDeque<>());
+            leasesBySite.add(new PeerLease(nowNanos));
+        }
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            for (AttachmentTable.Attachment row : AttachmentTable.readAll(snapshot)) {
+                handleAttach(row.clientIdentity(), row.siteId(), row.attachSeqno());
+            }
+        }
+    }
+
+    /** Thread-safe. */
+    public LocalClient getLocalClient(String identity) {
+        return localClients.compute(
+                identity, (_, client) -> client == null || client.isRetired ? new LocalClient(identity) : client);
+    }
+
+    /**
+     * Attaches client unless it is attached. The future completes when that has succeeded or failed. The site must have held
+     * a lease, so that the message follows all lease messages that remove its attachments. Thread-safe.
+     */
+    public CompletableFuture<Void> attach(LocalClient client) {
+        synchronized (client) {
+            if (client.isAttached) {
+                return Futures.DONE;
+            }
+            if (client.pendingAttach == null || client.pendingAttach.isDone()) {
+                client.pendingAttach = submitter
+                        .submit(new Message.Attach(client.identity))
+                        .thenAccept(delivery -> client.isAttached = delivery instanceof Submitter.Applied);
+            }
+            return client.pendingAttach;
+        }
+    }
+
+    public void handleAttach(String identity, int originSiteId, long seqno) {
+        AttachedSites attached = attachedSitesByClient.computeIfAbsent(identity, _ -> new AttachedSites());
+        setSites(attached, attached.sites | 1L << originSiteId);
+        if (originSiteId == siteId) {
+            attached.localAttachSeqno = seqno;
+        }
+    }
+
+    public void handleDetach(String identity, int originSiteId) {
+        AttachedSites attached = attachedSitesByClient.get(identity);
+        if (attached != null) {
+            setSites(attached, attached.sites & ~(1L << originSiteId));
+            if (attached.sites == 0) {
+                attachedSitesByClient.remove(identity);
+            }
+        }
+    }
+
+    /** Notes a lease message. It also shows its origin's progress, for the case that no direct link carries reports. */
+    public void handleLease(int originSiteId, Message.Lease lease, long nowNanos) {
+        if (lease.isStarting()) {
+            List.copyOf(attachedSitesByClient.keySet()).forEach(identity -> handleDetach(identity, originSiteId));
+        }
+        leasesBySite.get(originSiteId).handleRenewal(lease, nowNanos);
+        progress.recordAppliedSeqno(originSiteId, lease.digestSeqno());
+        releaseWaiters(originSiteId, nowNanos);
+    }
+
+    /**
+     * Calls listener once: with true when the client's commit at seqno is visible at every site that may answer the
+     * client, or with false if that is still uncertain at deadlineNanos.
+     */
+    public void awaitVisibility(LocalClient client, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
+        AttachedSites attached = attachedSitesByClient.get(client.identity);
+        long otherSites = attached == null ? 0 : attached.sites & ~(1L << siteId);
+        if (otherSites == 0) {
+            listener.accept(true);
+            return;
+        }
+        VisibilityWait wait = new VisibilityWait(Long.bitCount(otherSites), listener);
+        boolean mayPassDeadline = false;
+        for (long rest = otherSites; rest != 0; rest &= rest - 1) {
+            int peerSiteId = Long.numberOfTrailingZeros(rest);
+            long leaseEndNanos = leasesBySite.get(peerSiteId).getEndNanos();
+            mayPassDeadline |= leaseEndNanos - deadlineNanos > 0;
+            waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanos, wait::releaseSite));
+            releaseWaiters(peerSiteId, wait.startNanos);
+        }
+        if (mayPassDeadline) {
+            scheduler.schedule(() -> wait.finish(false), Math.max(0, deadlineNanos - wait.startNanos));
+        }
+    }
+
+    /** Returns whether the client's commits wait for another site. Thread-safe. */
+    public boolean isAttachedElsewhere(LocalClient client) {
+        AttachedSites attached = attachedSitesByClient.get(client.identity);
+        return attached != null && (attached.sites & ~(1L << siteId)) != 0;
+    }
+
+    /** Reports this site's progress at once to those of originSites, a bit set, whose commits may wait for this site. */
+    public void reportProgress(long originSites) {
+        for (long rest = originSites; rest != 0; rest &= rest - 1) {
+            int peerSiteId = Long.numberOfTrailingZeros(rest);
+            if (peerSiteId != siteId && sharedClientCountBySite[peerSiteId] > 0) {
+                progress.sendReport(peerSiteId);
+            }
+        }
+    }
+
+    public void tick(long nowNanos) {
+        for (int peerSiteId = 1; peerSiteId <= Configuration.MAX_SITE_ID; peerSiteId++) {
+            releaseWaiters(peerSiteId, nowNanos);
+        }
+        if (nowNanos - nextIdleCheckNanos >= 0) {
+            nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
+            detachIdleClients();
+        }
+    }
+
+    private void detachIdleClients() {
+        for (LocalClient client : localClients.values()) {
+            if (client.isUsed) {
+                client.isUsed = false;
+            } else {
+                client.isRetired = true;
+                localClients.remove(client.identity, client);
+            }
+        }
+        // This also covers detach messages that were lost. If the client attaches
+        // again meanwhile, its row gets a new seqno and the detach has no effect.
+        attachedSitesByClient.forEach((identity, attached) -> {
+            if ((attached.sites & 1L << siteId) != 0 && !localClients.containsKey(identity)) {
+                submitter.send(new Message.Detach(identity, attached.localAttachSeqno));
+            }
+        });
+    }
+
+    /** Releases the commits that the site has applied, or for which its lease has expired. */
+    public void releaseWaiters(int peerSiteId, long nowNanos) {
+        ArrayDeque<Waiter> waiters = waitersBySite.get(peerSiteId);
+        for (Waiter waiter = waiters.peek(); waiter != null; waiter = waiters.peek()) {
+            if (progress.getAppliedSeqno(peerSiteId) < waiter.seqno() && nowNanos - waiter.deadlineNanos() < 0) {
+                return;
+            }
+            waiters.remove().release().run();
+        }
+    }
+
+    private void setSites(AttachedSites attached, long sites) {
+        addToSharedCounts(attached.sites, -1);
+        attached.sites = sites;
+        addToSharedCounts(sites, 1);
+    }
+
+    private void addToSharedCounts(long sites, int delta) {
+        for (long rest = (sites & 1L << siteId) == 0 ? 0 : sites; rest != 0; rest &= rest - 1) {
+            sharedClientCountBySite[Long.numberOfTrailingZeros(rest)] += delta;
+        }
+    }
+}

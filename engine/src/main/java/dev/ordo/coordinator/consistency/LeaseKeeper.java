@@ -1,0 +1,211 @@
+package dev.ordo.coordinator.consistency;
+
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.RowIds;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps the site's lease. The site sends a no-op through the order periodically. Once it has published its own, it is
+ * current until the no-op's send time plus the lease duration.
+ *
+ * <p>The deadline is raised only after the publication, and a transaction checks it before it takes its snapshot. So a
+ * snapshot is never older than the lease that it is read under.
+ */
+public final class LeaseKeeper {
+    static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Statements wait for a renewal once less than this remains, so that the lease does not expire before they start. */
+    private static final long MIN_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** For this long after the lease has expired, statements wait for a renewal. Then they are refused at once. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+    /** The grace period of a site that is in contact with a majority, where a view change may be running. */
+    private static final long CONNECTED_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);
+
+    /** A site counts as cut off after this long without a majority. A change of routes takes less. */
+    private static final long CUT_OFF_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private static final int UPTIME_CLUSTER_VERSION = 2;
+
+    private final Store store;
+    private final Cluster cluster;
+    private final StateMachine stateMachine;
+    private final Scheduler scheduler;
+    private final Submitter submitter;
+    private final DigestMonitor digests;
+    private final RowIds rowIds;
+    private final long storedOrderedTimeMillis;
+    private final long startNanos;
+
+    private volatile long deadlineNanos;
+
+    /** The deadline of the last lease that was usable on arrival. Renewals that arrive too late do not prolong a wait. */
+    private volatile long graceStartNanos;
+
+    private volatile boolean hasHeldLease;
+    private volatile boolean isRevoked;
+
+    /** Whether the site has held a lease, and has been in contact with a majority lately. */
+    private volatile boolean isConnected;
+
+    /** Completes at the next renewal, and when {@link #isWorthWaiting} may have become false. */
+    private volatile CompletableFuture<Void> nextChange = new CompletableFuture<>();
+
+    private long nextRenewalNanos;
+    private long lastMajorityNanos;
+
+    public LeaseKeeper(
+            Store store,
+            Cluster cluster,
+            StateMachine stateMachine,
+            Scheduler scheduler,
+            Submitter submitter,
+            DigestMonitor digests,
+            RowIds rowIds) {
+        this.store = store;
+        this.cluster = cluster;
+        this.stateMachine = stateMachine;
+        this.scheduler = scheduler;
+        this.submitter = submitter;
+        this.digests = digests;
+        this.rowIds = rowIds;
+        this.startNanos = scheduler.getNanoTime();
+        this.deadlineNanos = startNanos;
+        this.graceStartNanos = startNanos;
+        this.nextRenewalNanos = startNanos;
+        this.lastMajorityNanos = startNanos;
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            storedOrderedTimeMillis =
+                    ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis();
+        }
+    }
+
+    public boolean isCurrent() {
+        return scheduler.getNanoTime() - deadlineNanos < 0 && !isRevoked;
+    }
+
+    /** Returns whether the lease will outlast the start of a statement. */
+    public boolean isUsable() {
+        return deadlineNanos - scheduler.getNanoTime() > MIN_REMAINING_NANOS && !isRevoked;
+    }
+
+    public boolean hasHeldLease() {
+        return hasHeldLease;
+    }
+
+    /** Returns whether the site must not answer at all, because it has closed or its state is wrong. */
+    public boolean isRevoked() {
+        return isRevoked;
+    }
+
+    /**
+     * Returns a future that completes when the lease is usable, when waiting for that is in vain, or at waitEndNanos.
+     *
+     * @param mayAnswerStale whether the caller can do without a lease, so that a cut-off site does not wait at all
+     */
+    public CompletableFuture<Void> awaitUsable(boolean mayAnswerStale, long waitEndNanos) {
+        if (!isWorthWaiting(mayAnswerStale)) {
+            return Futures.DONE;
+        }
+        CompletableFuture<Void> result = Futures.createTimed(scheduler, waitEndNanos);
+        continueWait(result, mayAnswerStale);
+        return result;
+    }
+
+    /** Returns the warning that marks a result read at snapshotSeqno without a lease. */
+    public SqlException createStaleWarning(long snapshotSeqno) {
+        long ageMillis = hasHeldLease
+                ? TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - (deadlineNanos - DURATION_NANOS))
+                : Math.max(0, scheduler.getWallClockMicros() / 1000 - storedOrderedTimeMillis);
+        return new SqlException(
+                        SqlState.WARNING,
+                        "stale read: this site is not in contact with a majority; seqno=%d, ageMillis=%d"
+                                .formatted(snapshotSeqno, ageMillis))
+                .withDetail("The site has applied the order through seqno=" + store.getPublishedSeqno() + ".");
+    }
+
+    /** Runs on the scheduler. */
+    public void tick(long nowNanos) {
+        if (nowNanos - nextRenewalNanos >= 0 && !isRevoked) {
+            nextRenewalNanos = nowNanos + RENEWAL_INTERVAL_NANOS;
+            Message.Lease message = new Message.Lease(
+                    Math.max(0, scheduler.getWallClockMicros() / 1000),
+                    ClusterRecord.SUPPORTED_VERSION,
+                    digests.getLatestSeqno(),
+                    digests.getLatestDigest(),
+                    rowIds.needsBlock(),
+                    !hasHeldLease,
+                    stateMachine.getClusterVersion() >= UPTIME_CLUSTER_VERSION
+                            ? TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos)
+                            : 0);
+            Futures.whenDone(submitter.submit(message), delivery -> handleDelivery(delivery, nowNanos));
+        }
+        if (cluster.hasMajority()) {
+            lastMajorityNanos = nowNanos;
+        }
+        boolean wasConnected = isConnected;
+        isConnected = hasHeldLease && nowNanos - lastMajorityNanos < CUT_OFF_DELAY_NANOS;
+        if (isGracePeriodOver(nowNanos) || wasConnected != isConnected) {
+            signalChange();
+        }
+    }
+
+    /** Ends the lease for good. Thread-safe. */
+    public void revoke() {
+        isRevoked = true;
+        scheduler.schedule(this::signalChange, 0);
+    }
+
+    private void handleDelivery(Submitter.Delivery delivery, long sendNanos) {
+        if (delivery instanceof Submitter.Applied applied) {
+            if (applied.outcome() instanceof Outcome.Block block) {
+                rowIds.addBlock(block);
+            }
+            deadlineNanos = sendNanos + DURATION_NANOS;
+            hasHeldLease = true;
+            if (isUsable()) {
+                graceStartNanos = deadlineNanos;
+                signalChange();
+            }
+        }
+    }
+
+    private void continueWait(CompletableFuture<Void> result, boolean mayAnswerStale) {
+        CompletableFuture<Void> change = nextChange; // Read first, so that a renewal cannot slip in between.
+        if (!result.isDone() && isWorthWaiting(mayAnswerStale)) {
+            Futures.whenDone(change, _ -> continueWait(result, mayAnswerStale));
+        } else {
+            Futures.complete(result);
+        }
+    }
+
+    private boolean isWorthWaiting(boolean mayAnswerStale) {
+        return !isUsable() && !isGracePeriodOver(scheduler.getNanoTime()) && (isConnected || !mayAnswerStale);
+    }
+
+    private boolean isGracePeriodOver(long nowNanos) {
+        return nowNanos - graceStartNanos >= (isConnected ? CONNECTED_GRACE_NANOS : GRACE_NANOS) || isRevoked;
+    }
+
+    private void signalChange() {
+        CompletableFuture<Void> change = nextChange;
+        nextChange = new CompletableFuture<>();
+        Futures.complete(change);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.ordo.coordinator.consistency;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.storage.Store;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Tells the other sites how far this one has applied the order and how far it is behind, and keeps what they tell. A
+ * message is a version byte, the applied seqno and the delay. Runs on the scheduler unless a method says otherwise.
+ */
+public final class PeerProgress {
+    private static final int FORMAT_VERSION = 2;
+    private static final int MESSAGE_BYTES = 1 + 2 * Long.BYTES;
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A site's delay is ignored when its last report is older than this. */
+    private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final int siteId;
+    private final Store store;
+    private final Cluster cluster;
+    private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(Configuration.MAX_SITE_ID + 1);
+    private final long[] delayNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private final long[] reportNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    /** By site: the seqno in its last report, which is lower than its highest after a restart. */
+    private final long[] reportedSeqnoBySite = new long[Configuration.MAX_SITE_ID + 1];
+
+    /** By site: when that seqno last changed. */
+    private final long[] advanceNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+
+    /** This site's applied seqno at each of its last reports, oldest first. */
+    private final ArrayDeque<Long> reportedSeqnos = new ArrayDeque<>();
+
+    private long nextReportNanos;
+
+    public PeerProgress(int siteId, Store store, Cluster cluster, Scheduler scheduler) {
+        this.siteId = siteId;
+        this.store = store;
+        this.cluster = cluster;
+        this.nextReportNanos = scheduler.getNanoTime();
+        Arrays.fill(reportNanosBySite, nextReportNanos - MAX_REPORT_AGE_NANOS);
+        Arrays.fill(advanceNanosBySite, nextReportNanos - MAX_REPORT_AGE_NANOS);
+    }
+
+    /** Returns the highest seqno that the site has reported as applied, or 0. Thread-safe. */
+    public long getAppliedSeqno(int peerSiteId) {
+        return peerSiteId == siteId ? store.getPublishedSeqno() : appliedSeqnoBySite.get(peerSiteId);
+    }
+
+    void recordAppliedSeqno(int peerSiteId, long seqno) {
+        appliedSeqnoBySite.accumulateAndGet(peerSiteId, seqno, Math::max);
+    }
+
+    /** Sets the delay that this site reports. */
+    public void setLocalDelay(long delayNanos, long nowNanos) {
+        delayNanosBySite[siteId] = delayNanos;
+        reportNanosBySite[siteId] = nowNanos;
+    }
+
+    /**
+     * Returns the delay of the slowest site of the fastest majority of the sites that report. Failed sites do not count:
+     * otherwise four failures would hold the cluster to the pace of any survivor that is still catching up.
+     */
+    public long getMajorityDelayNanos(long nowNanos) {
+        long[] delaysNanos = cluster.getSites().stream()
+                .filter(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
+                .mapToLong(site -> delayNanosBySite[site.id()])
+                .sorted()
+                .toArray();
+        return delaysNanos.length == 0 ? 0 : delaysNanos[delaysNanos.length / 2];
+    }
+
+    /**
+     * Returns the delay of the slowest site that is making progress. One whose log lags has no queue to report, and counts
+     * as late by {@link #MAX_REPORT_AGE_NANOS}.
+     */
+    public long getSlowestDelayNanos(long nowNanos) {
+        long oldSeqno = reportedSeqnos.isEmpty() ? 0 : reportedSeqnos.element();
+        return cluster.getSites().stream()
+                .filter(site -> site.id() != siteId && nowNanos - advanceNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
+                .mapToLong(site ->
+                        reportedSeqnoBySite[site.id()] < oldSeqno ? MAX_REPORT_AGE_NANOS : delayNanosBySite[site.id()])
+                .max()
+                .orElse(0);
+    }
+
+    void sendReport(int peerSiteId) {
+        ByteWriter message = new ByteWriter(MESSAGE_BYTES).writeByte(FORMAT_VERSION);
+        message.writeLong(store.getPublishedSeqno()).writeLong(delayNanosBySite[siteId]);
+        cluster.sendToPeer(peerSiteId, message.toByteArray());
+    }
+
+    /** Ignores a message of another format: commits then wait for the sender's lease instead. */
+    public void handleReport(int peerSiteId, byte[] message, long nowNanos) {
+        if (message.length == MESSAGE_BYTES && message[0] == FORMAT_VERSION) {
+            ByteReader in = new ByteReader(message, 1, MESSAGE_BYTES - 1);
+            long seqno = in.readLong();
+            if (seqno != reportedSeqnoBySite[peerSiteId]) {
+                reportedSeqnoBySite[peerSiteId] = seqno;
+                advanceNanosBySite[peerSiteId] = nowNanos;
+            }
+            recordAppliedSeqno(peerSiteId, seqno);
+            delayNanosBySite[peerSiteId] = in.readLong();
+            reportNanosBySite[peerSiteId] = nowNanos;
+        }
+    }
+
+    public void tick(long nowNanos) {
+        if (nowNanos - nextReportNanos >= 0) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            reportedSeqnos.add(store.getPublishedSeqno());
+            if (reportedSeqnos.size() > MAX_REPORT_AGE_NANOS / REPORT_INTERVAL_NANOS) {
+                reportedSeqnos.remove();
+            }
+            for (Cluster.Site peer : cluster.getSites()) {
+                if (peer.id() != siteId) {
+                    sendReport(peer.id());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,386 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.codec.WireFormat;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's session, with a method for each frontend message. Responses and errors go to the {@link
+ * ResponseWriter}. No method blocks, except {@code resume(true)}: an operation that has to wait leaves a {@link
+ * #getSuspension suspension}, and must be resumed to completion before the next one. One thread at a time uses a
+ * session.
+ */
+public final class ClientSession implements AutoCloseable {
+    /** An operation. It is called again after each suspension, and after {@link WouldBlockException}. */
+    @FunctionalInterface
+    private interface Operation {
+        @Nullable
+        Suspension run(ReadMode mode);
+    }
+
+    static final String RESULT_TYPE_CHANGE_MESSAGE = "cached plan must not change result type";
+
+    /** Throws {@code error} once {@code condition} has completed, or else the error with which that failed. */
+    private record DelayedError(SqlException error, CompletableFuture<?> condition) implements Operation {
+        @Override
+        public Suspension run(ReadMode mode) {
+            if (!condition.isDone()) {
+                return new Suspension.Completion(condition);
+            }
+            throw condition.isCompletedExceptionally() && condition.exceptionNow() instanceof SqlException failure
+                    ? failure
+                    : error;
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientSession.class);
+
+    private final SessionContext context;
+    private final ResponseWriter writer;
+    private final SessionObjects objects = new SessionObjects();
+    private final TransactionBlock block;
+    private final StatementPreparer preparer;
+    private final CopyCommands copyCommands;
+    private final PortalRunner runner;
+    private final Operation syncOperation = this::endRequest;
+
+    private @Nullable Operation suspendedOperation;
+    private @Nullable Suspension suspension;
+
+    /** Whether the current operation ends with ReadyForQuery, even after an error. */
+    private boolean endsRequest;
+
+    private boolean isSkippingUntilSync;
+    private boolean isBetweenRequests;
+
+    ClientSession(SessionContext context, LongAdder statementCount) {
+        this.context = context;
+        this.writer = context.writer;
+        this.block = new TransactionBlock(context, objects);
+        this.preparer = new StatementPreparer(context, objects, block);
+        this.copyCommands = new CopyCommands(context, block, preparer);
+        SessionCommands commands = new SessionCommands(context, objects, block, preparer, copyCommands);
+        this.runner = new PortalRunner(context, block, commands, statementCount);
+    }
+
+    /** Returns whether {@code error} says that a schema change has altered a prepared statement's columns. */
+    public static boolean isResultTypeChange(SqlException error) {
+        return error.state() == SqlState.FEATURE_NOT_SUPPORTED
+                && error.getMessage().equals(RESULT_TYPE_CHANGE_MESSAGE);
+    }
+
+    /** Handles Query. */
+    public void query(String text) {
+        objects.removeStatement("");
+        objects.closePortal("");
+        SimpleQuery query = new SimpleQuery(text, writer, block, preparer, runner);
+        start(true, mode -> {
+            Suspension pending = query.run(mode);
+            return pending != null ? pending : endRequest(mode);
+        });
+    }
+
+    /** Handles Parse. An OID of 0 leaves the parameter's type to be inferred. */
+    public void parse(String statementName, String text, int[] parameterOids) {
+        if (statementName.isEmpty()) {
+            objects.removeStatement("");
+        }
+        start(false, mode -> {
+            StatementPreparer.checkInlineLength(text.length(), mode);
+            List<ScriptStatement> statements = ScriptStatement.split(text);
+            if (statements.size() > 1) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+            }
+            PreparedStatement statement = PreparedStatement.EMPTY;
+            if (!statements.isEmpty()) {
+                Suspension pending = preparer.awaitSite(statements.getFirst());
+                if (pending != null) {
+                    return pending;
+                }
+                statement = preparer.prepare(statements.getFirst(), preparer.resolveTypes(parameterOids), mode);
+            }
+            objects.addStatement(statementName, statement);
+            writer.writeParseComplete();
+            return null;
+        });
+    }
+
+    /** Handles Bind. */
+    public void bind(
+            String portalName,
+            String statementName,
+            Formats parameterFormats,
+            byte[] @Nullable [] parameters,
+            Formats resultFormats) {
+        start(false, mode -> {
+            PreparedStatement statement = objects.getStatement(statementName);
+            block.checkNotFailed(statement.command());
+            @Nullable
+            Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, mode);
+            Portal portal = preparer.createPortal(statement, values, resultFormats);
+            if (portal.columns != null && !resultFormats.covers(portal.columns.size())) {
+                throw new SqlException(
+                        SqlState.PROTOCOL_VIOLATION,
+                        "bind message has %d result formats but query has %d columns"
+                                .formatted(resultFormats.binaryFlags().length, portal.columns.size()));
+            }
+            objects.addPortal(portalName, portal);
+            writer.writeBindComplete();
+            return null;
+        });
+    }
+
+    private @Nullable Object[] decodeParameters(
+            List<SqlType> types, Formats formats, byte[] @Nullable [] parameters, ReadMode mode) {
+        if (parameters.length != types.size() || !formats.covers(parameters.length)) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "bind message supplies %d parameters and %d formats, but the prepared statement requires %d"
+                            .formatted(parameters.length, formats.binaryFlags().length, types.size()));
+        }
+        @Nullable Object[] values = new Object[parameters.length];
+        for (int index = 0; index < values.length; index++) {
+            byte[] bytes = parameters[index];
+            try {
+                if (bytes != null) {
+                    StatementPreparer.checkInlineLength(bytes.length, mode);
+                    values[index] = WireFormat.decode(
+                            block.valueContext.refreshLabels(types.get(index)),
+                            formats.isBinary(index),
+                            bytes,
+                            block.valueContext);
+                }
+            } catch (SqlException e) {
+                throw e.withContext("parameter $" + (index + 1));
+            }
+        }
+        return values;
+    }
+
+    /** Handles Describe of a prepared statement. */
+    public void describeStatement(String statementName) {
+        start(false, _ -> {
+            PreparedStatement statement = objects.getStatement(statementName);
+            List<ResultColumn> columns = preparer.getColumns(statement);
+            writer.writeParameterDescription(statement.parameterTypes());
+            return describeRows(columns, Formats.TEXT);
+        });
+    }
+
+    /** Handles Describe of a portal. */
+    public void describePortal(String portalName) {
+        start(false, _ -> {
+            Portal portal = objects.getPortal(portalName);
+            return describeRows(portal.columns, portal.formats);
+        });
+    }
+
+    private @Nullable Suspension describeRows(@Nullable List<ResultColumn> columns, Formats formats) {
+        if (columns == null) {
+            writer.writeNoData();
+        } else {
+            writer.writeRowDescription(columns, formats);
+        }
+        return null;
+    }
+
+    /** Handles Execute. {@code isFollowedBySync} may be false if the next message has not arrived. */
+    public void execute(String portalName, long maxRowCount, boolean isFollowedBySync) {
+        try {
+            Portal portal = objects.getPortal(portalName);
+            portal.isLastOfRequest = isFollowedBySync;
+            start(false, mode -> runner.run(portal, maxRowCount, mode));
+        } catch (SqlException e) {
+            rejectMessage(e, false);
+        }
+    }
+
+    /** Handles Close of a prepared statement. */
+    public void closeStatement(String statementName) {
+        start(false, _ -> {
+            objects.removeStatement(statementName);
+            writer.writeCloseComplete();
+            return null;
+        });
+    }
+
+    /** Handles Close of a portal. */
+    public void closePortal(String portalName) {
+        start(false, _ -> {
+            objects.closePortal(portalName);
+            writer.writeCloseComplete();
+            return null;
+        });
+    }
+
+    /** Handles Flush. The results so far become received. */
+    public void flush() {
+        block.releaseOutput();
+    }
+
+    /** Handles Sync. It also completes the start-up, as it reports the settings and writes ReadyForQuery. */
+    public void sync() {
+        isSkippingUntilSync = false;
+        start(true, syncOperation);
+    }
+
+    /** Handles CopyData while {@link #isCopyingIn}. It copies the bytes. */
+    public void copyData(byte[] data, int offset, int length) {
+        context.checkInterrupted();
+        if (copyCommands.getLoad().append(data, offset, length)) {
+            resume(false);
+        }
+    }
+
+    /** Handles CopyDone while {@link #isCopyingIn}. */
+    public void copyDone() {
+        copyCommands.getLoad().completeInput();
+        resume(false);
+    }
+
+    /** Handles CopyFail while {@link #isCopyingIn}. */
+    public void copyFail(String reason) {
+        fail(new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason));
+    }
+
+    /** Reports that a message is invalid; {@code expectsReadyForQuery} if no Sync follows it. */
+    public void rejectMessage(SqlException error, boolean expectsReadyForQuery) {
+        if (!isCopyingIn()) {
+            endsRequest = expectsReadyForQuery;
+        }
+        fail(error);
+    }
+
+    /** Returns why the last operation is incomplete, or null. */
+    public @Nullable Suspension getSuspension() {
+        return suspension;
+    }
+
+    /** Continues the suspended operation, if there is one. */
+    public void resume(boolean mayBlock) {
+        Operation operation = suspendedOperation;
+        suspendedOperation = null;
+        suspension = null;
+        if (operation != null) {
+            run(operation, mayBlock ? ReadMode.BLOCKING : ReadMode.NON_BLOCKING);
+        }
+    }
+
+    /** Returns whether the session expects the data of COPY FROM STDIN. */
+    public boolean isCopyingIn() {
+        return suspension instanceof Suspension.Input;
+    }
+
+    /** Returns whether an error has occurred in the extended protocol, so that messages up to Sync are dropped. */
+    public boolean isSkippingUntilSync() {
+        return isSkippingUntilSync;
+    }
+
+    /** Returns whether the last request is answered and no transaction is open. */
+    public boolean isIdle() {
+        return isBetweenRequests && !block.isOpen();
+    }
+
+    /** Returns how long the session may now wait for its client to send or to read, or 0 for no limit. */
+    public long getIdleTimeoutNanos() {
+        return context.settings.getValues().getIdleTimeoutNanos(block.isOpen());
+    }
+
+    /** Returns the fatal error for the expiry of {@link #getIdleTimeoutNanos}. */
+    public SqlException createIdleTimeoutError() {
+        return block.isOpen()
+                ? new SqlException(
+                        SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                        "terminating connection due to idle-in-transaction timeout")
+                : new SqlException(SqlState.IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout");
+    }
+
+    /** Cancels the running statement. A commit that was submitted is not affected. Thread-safe. */
+    public void cancel() {
+        context.requestCancel();
+    }
+
+    /** Rolls back the open transaction and releases the session's resources. */
+    @Override
+    public void close() {
+        block.close();
+    }
+
+    private void start(boolean operationEndsRequest, Operation operation) {
+        if (isBetweenRequests) {
+            isBetweenRequests = false;
+            context.clearCancelRequest();
+        }
+        endsRequest = operationEndsRequest;
+        run(operation, ReadMode.NON_BLOCKING);
+    }
+
+    private void run(Operation operation, ReadMode mode) {
+        try {
+            suspension = operation.run(mode);
+        } catch (WouldBlockException e) {
+            suspension = Suspension.WORKER;
+        } catch (SqlException e) {
+            CompletableFuture<?> visibility = operation instanceof DelayedError ? null : block.confirmDuplicate(e);
+            if (visibility != null) {
+                run(new DelayedError(e, visibility), mode);
+                return;
+            }
+            fail(e);
+        } catch (StackOverflowError e) {
+            fail(new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded"));
+        } catch (RuntimeException e) {
+            LOGGER.error("internal error in the session of user {}", context.getUserName(), e);
+            fail(new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + e, e));
+        }
+        if (suspension != null) {
+            suspendedOperation = operation;
+        } else if (writer.isFull()) {
+            block.releaseOutput();
+            suspension = Suspension.OUTPUT;
+        }
+    }
+
+    private @Nullable Suspension endRequest(ReadMode mode) {
+        Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
+        if (pending == null) {
+            writeReadyForQuery();
+        }
+        return pending;
+    }
+
+    private void fail(SqlException error) {
+        suspension = null;
+        suspendedOperation = null;
+        runner.reset();
+        copyCommands.abort(error);
+        context.clearCancelRequest();
+        // pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id.
+        block.fail(isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME);
+        writer.writeError(error);
+        if (endsRequest) {
+            writeReadyForQuery();
+        } else {
+            isSkippingUntilSync = true;
+            block.releaseOutput();
+        }
+    }
+
+    private void writeReadyForQuery() {
+        context.reportChangedSettings();
+        writer.writeReadyForQuery(block.getState().indicator);
+        block.releaseOutput();
+        isBetweenRequests = true;
+    }
+}

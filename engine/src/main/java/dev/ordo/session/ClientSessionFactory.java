@@ -1,0 +1,65 @@
+package dev.ordo.session;
+
+import dev.ordo.session.settings.StartupOptions;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.Engine;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the users of one site and opens their sessions. Thread-safe. */
+public final class ClientSessionFactory {
+    private final Engine engine;
+    private final LongAdder statementCount = new LongAdder();
+
+    public ClientSessionFactory(Engine engine) {
+        this.engine = engine;
+    }
+
+    /**
+     * Returns the password verifier of a user who may log in, or null.
+     *
+     * @throws SqlException if the site has no state, and so no users
+     */
+    public @Nullable ScramVerifier findVerifier(String userName) {
+        if (engine.getAppliedSeqno() == 0) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "this site has no rows until its state transfer ends")
+                    .withHint("Use another site.");
+        }
+        Role role = engine.getCatalog().findRole(userName);
+        return role == null || !role.canLogin() || role.passwordVerifier() == null
+                ? null
+                : ScramVerifier.parse(role.passwordVerifier());
+    }
+
+    /**
+     * Opens the session of an authenticated client.
+     *
+     * @param parameters the start-up packet's parameters, {@code user} among them
+     * @throws SqlException if the database or a setting is invalid
+     */
+    public ClientSession openSession(
+            Map<String, String> parameters, InetAddress clientAddress, int processId, ResponseWriter writer) {
+        String databaseName = parameters.getOrDefault("database", Catalog.DATABASE_NAME);
+        if (!databaseName.equals(Catalog.DATABASE_NAME)) {
+            throw new SqlException(
+                            SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(databaseName))
+                    .withHint("The only database is \"%s\".".formatted(Catalog.DATABASE_NAME));
+        }
+        SessionContext context =
+                new SessionContext(engine, writer, parameters.getOrDefault("user", ""), clientAddress, processId);
+        StartupOptions.extractSettings(parameters).forEach((name, value) -> context.set(name, value, false));
+        context.settings.completeStartup();
+        return new ClientSession(context, statementCount);
+    }
+
+    /** Returns the number of statements that the sessions have executed. */
+    public long getStatementCount() {
+        return statementCount.sum();
+    }
+}

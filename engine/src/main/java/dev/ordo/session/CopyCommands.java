@@ -1,0 +1,92 @@
+package dev.ordo.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.session.copy.CopyOptions;
+import dev.ordo.session.copy.CopyRowEncoder;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SessionStatement.Copy;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.storage.ReadMode;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Starts COPY TO STDOUT, and runs COPY FROM STDIN. */
+final class CopyCommands {
+    private final SessionContext context;
+    private final TransactionBlock block;
+    private final StatementPreparer preparer;
+    private @Nullable CopyLoad load;
+
+    CopyCommands(SessionContext context, TransactionBlock block, StatementPreparer preparer) {
+        this.context = context;
+        this.block = block;
+        this.preparer = preparer;
+    }
+
+    /** Sets the result of {@code portal}. Call it again after each suspension. */
+    @Nullable
+    Suspension execute(Copy copy, Portal portal, ReadMode mode) {
+        if (load == null) {
+            Suspension suspension = block.awaitSite();
+            if (suspension != null) {
+                return suspension;
+            }
+            if (!copy.isFrom()) {
+                startCopyOut(copy, portal, mode);
+                return null;
+            }
+            load = new CopyLoad(copy, context, block, portal.isAloneInTransaction, mode);
+        }
+        Suspension suspension = load.run(mode);
+        if (suspension == null) {
+            portal.result = new CommandResult("COPY " + load.getRowCount());
+            load = null;
+        }
+        return suspension;
+    }
+
+    /** Returns the running COPY FROM. */
+    CopyLoad getLoad() {
+        return requireNonNull(load);
+    }
+
+    /** Abandons the running COPY FROM, if any, and adds to {@code error} what it has committed. */
+    void abort(SqlException error) {
+        if (load != null) {
+            load.describeFailure(error);
+            load = null;
+        }
+    }
+
+    private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {
+        PreparedSql query = copy.query() != null
+                ? preparer.prepareSql(ScriptStatement.of(copy.query()), List.of(), mode)
+                : block.getTransaction().prepare(createTableQuery(copy), List.of(), mode);
+        if (!query.returnsRows()) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
+        }
+        StatementPreparer.checkNoParameters(query.getParameterTypes());
+        List<ResultColumn> columns = query.getColumns();
+        CopyOptions options = CopyOptions.parse(
+                copy.options(), columns.stream().map(ResultColumn::name).toList(), false);
+        portal.setResult(block.beginStatement().execute(query, Portal.NO_PARAMETERS, mode));
+        block.markResultsReceived();
+        context.writer.writeCopyOutResponse(options.isBinary(), columns.size());
+        portal.copyEncoder = new CopyRowEncoder(columns, options, context.writer::writeCopyData);
+        portal.copyEncoder.writeHeader();
+    }
+
+    private static String createTableQuery(Copy copy) {
+        QualifiedName table = requireNonNull(copy.table());
+        String columnList = copy.columns().stream().map(Identifiers::quote).collect(Collectors.joining(", "));
+        return "SELECT " + (columnList.isEmpty() ? "*" : columnList) + " FROM "
+                + (table.schema() == null ? "" : Identifiers.quote(table.schema()) + ".")
+                + Identifiers.quote(table.name());
+    }
+}

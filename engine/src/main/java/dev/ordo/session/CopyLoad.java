@@ -1,0 +1,295 @@
+package dev.ordo.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.session.copy.CopyOptions;
+import dev.ordo.session.copy.CopyRowDecoder;
+import dev.ordo.session.settings.Setting;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.ast.SessionStatement.Copy;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.ValueCodec;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.SemanticsVersion;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Transaction;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One COPY FROM STDIN. The event loop collects its data, and a worker inserts it a batch at a time. A load that is a
+ * transaction of its own, and outgrows {@link #MAX_FIRST_PART_BYTES} or {@link #MAX_FIRST_PART_KEY_COUNT}, is split into
+ * parts if it can stay atomic as one of the {@link dev.ordo.sql.ddl.StagedLoads}, or if the session waives atomicity.
+ */
+final class CopyLoad {
+    /** The data that is collected for one hand-off to a worker. */
+    private static final int BATCH_BYTES = 256 << 10;
+
+    private static final long MAX_FIRST_PART_BYTES = 32 << 20;
+    private static final int MAX_FIRST_PART_KEY_COUNT = 500_000;
+
+    /** Later parts are smaller, because every site applies a part at once while other commits wait. */
+    private static final long PART_BYTES = 8 << 20;
+
+    private static final int PART_KEY_COUNT = 50_000;
+
+    /** A part conflicts with every change of the catalog, such as the start and the end of a staged load. */
+    private static final int MAX_PART_ATTEMPTS = 16;
+
+    private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
+
+    private enum Strategy {
+        SINGLE_TRANSACTION,
+        STAGED_PARTS,
+        VISIBLE_PARTS
+    }
+
+    private final Copy copy;
+    private final SessionContext context;
+    private final TransactionBlock block;
+    private final List<ResultColumn> columns;
+    private final CopyRowDecoder decoder;
+
+    /** The rows of the current part in the encoding of {@link ValueCodec}, to repeat it after a conflict. */
+    private final ByteWriter partRows = new ByteWriter();
+
+    private Strategy strategy;
+
+    /** Null between two parts. */
+    private @Nullable RowInserter inserter;
+
+    private int stagedLoadOid;
+    private int partAttemptCount;
+    private long pendingBytes;
+    private boolean isInputComplete;
+    private boolean hasInsertedAllRows;
+    private boolean isCommittingPart;
+    private long rowCount;
+    private long lastLineNumber;
+    private long committedRowCount;
+    private long committedLineNumber;
+
+    CopyLoad(Copy copy, SessionContext context, TransactionBlock block, boolean isAloneInTransaction, ReadMode mode) {
+        this.copy = copy;
+        this.context = context;
+        this.block = block;
+        this.inserter = openInserter(block.beginStatement(), mode);
+        this.columns = inserter.getColumns();
+        if (!isAloneInTransaction) {
+            this.strategy = Strategy.SINGLE_TRANSACTION;
+        } else if (!context.settings.getValues().isOn(Setting.ATOMIC_COPY)) {
+            this.strategy = Strategy.VISIBLE_PARTS;
+        } else {
+            this.strategy = Strategy.STAGED_PARTS;
+        }
+        CopyOptions options = CopyOptions.parse(
+                copy.options(), columns.stream().map(ResultColumn::name).toList(), true);
+        this.decoder = new CopyRowDecoder(requireNonNull(copy.table()).name(), columns, options);
+        context.writer.writeCopyInResponse(options.isBinary(), columns.size());
+        block.releaseOutput();
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** Collects data. Returns whether there is enough for {@link #run}. */
+    boolean append(byte[] data, int offset, int length) {
+        decoder.append(data, offset, length);
+        pendingBytes += length;
+        return pendingBytes >= BATCH_BYTES;
+    }
+
+    void completeInput() {
+        isInputComplete = true;
+        decoder.completeInput();
+    }
+
+    /** Inserts the collected rows. Returns null once all of the input is inserted. */
+    @Nullable
+    Suspension run(ReadMode mode) {
+        if (isCommittingPart) {
+            Suspension suspension = commitPart(mode);
+            if (suspension != null || hasInsertedAllRows) {
+                return suspension;
+            }
+        }
+        if (pendingBytes < BATCH_BYTES && !isInputComplete) {
+            return Suspension.INPUT;
+        }
+        Suspension suspension = block.awaitSite();
+        if (suspension != null || mode == ReadMode.NON_BLOCKING) {
+            return suspension != null ? suspension : Suspension.WORKER;
+        }
+        Transaction transaction = block.beginStatement();
+        RowInserter partInserter = inserter != null ? inserter : openNextPart(transaction);
+        isCommittingPart = transaction.runOperation(
+                (keyspace, sqlContext) -> insertRows(partInserter, transaction, keyspace, sqlContext), true, mode);
+        block.endStatement();
+        if (isCommittingPart) {
+            return run(mode);
+        }
+        pendingBytes = 0;
+        return isInputComplete ? null : Suspension.INPUT;
+    }
+
+    private RowInserter openInserter(Transaction transaction, ReadMode mode) {
+        SqlEngine sqlEngine = context.engine.getSqlEngine();
+        return transaction.runOperation(
+                (keyspace, sqlContext) -> strategy == Strategy.STAGED_PARTS && committedRowCount > 0
+                        ? sqlEngine.openStagedInserter(stagedLoadOid, copy.columns(), keyspace, sqlContext)
+                        : sqlEngine.openInserter(requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext),
+                true,
+                mode);
+    }
+
+    /** Opens a part, with the rows of its previous attempt if there was one. */
+    private RowInserter openNextPart(Transaction transaction) {
+        RowInserter opened = openInserter(transaction, ReadMode.BLOCKING);
+        if (!opened.getColumns().equals(columns)) {
+            throw new SqlException(SqlState.OBJECT_IN_USE, "the table's columns changed during COPY");
+        }
+        inserter = opened;
+        return transaction.runOperation(
+                (_, _) -> {
+                    ByteReader in = new ByteReader(partRows.toByteArray());
+                    for (long index = committedRowCount; index < rowCount; index++) {
+                        @Nullable Object[] row = new Object[columns.size()];
+                        Arrays.setAll(
+                                row,
+                                column -> ValueCodec.decode(
+                                        in, columns.get(column).type()));
+                        opened.insertRow(row);
+                    }
+                    return opened;
+                },
+                true,
+                ReadMode.BLOCKING);
+    }
+
+    /** Returns whether a part is ready to commit. */
+    private boolean insertRows(
+            RowInserter partInserter,
+            Transaction transaction,
+            KeyValueTransaction keyspace,
+            ExecutionContext sqlContext) {
+        while (true) {
+            if (isPartFull(transaction)) {
+                if (strategy == Strategy.VISIBLE_PARTS
+                        || committedRowCount > 0
+                        || tryBeginStaging(partInserter, keyspace, sqlContext)) {
+                    partInserter.finish();
+                    return true;
+                }
+                strategy = Strategy.SINGLE_TRANSACTION;
+            }
+            @Nullable Object[] row = decoder.nextRow(block.valueContext);
+            if (row == null) {
+                break;
+            }
+            insertRow(partInserter, row);
+        }
+        if (!isInputComplete) {
+            return false;
+        }
+        partInserter.finish();
+        hasInsertedAllRows = true;
+        if (strategy == Strategy.STAGED_PARTS && committedRowCount > 0) {
+            context.engine.getSqlEngine().getStagedLoads(keyspace, sqlContext).finish(stagedLoadOid);
+        }
+        return committedRowCount > 0;
+    }
+
+    private boolean isPartFull(Transaction transaction) {
+        boolean isFirst = committedRowCount == 0;
+        return strategy != Strategy.SINGLE_TRANSACTION
+                && (Math.max(transaction.getWriteBytes(), partRows.size())
+                                >= (isFirst ? MAX_FIRST_PART_BYTES : PART_BYTES)
+                        || transaction.getWriteCount() >= (isFirst ? MAX_FIRST_PART_KEY_COUNT : PART_KEY_COUNT));
+    }
+
+    private boolean tryBeginStaging(
+            RowInserter partInserter, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
+        if (partInserter.hasSideEffects() || context.engine.getClusterVersion() < SemanticsVersion.STAGED_LOAD) {
+            return false;
+        }
+        stagedLoadOid = context.engine
+                .getSqlEngine()
+                .getStagedLoads(keyspace, sqlContext)
+                .tryBegin(partInserter.getTableOid(), Math.toIntExact(rowCount));
+        return stagedLoadOid != 0;
+    }
+
+    private void insertRow(RowInserter partInserter, @Nullable Object[] row) {
+        try {
+            partInserter.insertRow(row);
+        } catch (SqlException e) {
+            throw decoder.addLineContext(e);
+        }
+        for (int column = 0; strategy != Strategy.SINGLE_TRANSACTION && column < row.length; column++) {
+            ValueCodec.encode(partRows, columns.get(column).type(), row[column]);
+        }
+        lastLineNumber = decoder.getLineNumber();
+        if (++rowCount % INTERRUPT_CHECK_INTERVAL_ROWS == 0) {
+            context.checkInterrupted();
+        }
+    }
+
+    /** Returns null once the part has committed, or has conflicted and is to be repeated. */
+    private @Nullable Suspension commitPart(ReadMode mode) {
+        try {
+            Suspension suspension = block.commitPart(mode);
+            if (suspension != null) {
+                return suspension;
+            }
+            completePart();
+        } catch (SqlException e) {
+            if (e.state() != SqlState.SERIALIZATION_FAILURE || ++partAttemptCount == MAX_PART_ATTEMPTS) {
+                throw e;
+            }
+            hasInsertedAllRows = false;
+        }
+        isCommittingPart = false;
+        inserter = null;
+        return null;
+    }
+
+    private void completePart() {
+        if (strategy == Strategy.VISIBLE_PARTS && committedRowCount == 0) {
+            context.sendNotice(
+                    "WARNING",
+                    new SqlException(
+                                    SqlState.WARNING,
+                                    "COPY exceeds maxAtomicBytes=%d or maxAtomicKeyCount=%d and commits in parts"
+                                            .formatted(MAX_FIRST_PART_BYTES, MAX_FIRST_PART_KEY_COUNT))
+                            .withHint("After an error, the committed parts remain, because ordo.atomic_copy is off."));
+            block.releaseOutput();
+        }
+        committedRowCount = rowCount;
+        committedLineNumber = lastLineNumber;
+        partAttemptCount = 0;
+        partRows.truncate(0);
+    }
+
+    /** Adds to error what a failed load has left, or how to load more. */
+    void describeFailure(SqlException error) {
+        if (strategy == Strategy.VISIBLE_PARTS && committedRowCount > 0) {
+            error.withDetail((error.detail() == null ? "" : error.detail() + "\n")
+                    + "The first %d rows, through the row at line %d, are committed."
+                            .formatted(committedRowCount, committedLineNumber));
+        } else if (strategy == Strategy.SINGLE_TRANSACTION
+                && error.state() == SqlState.PROGRAM_LIMIT_EXCEEDED
+                && error.hint() == null) {
+            error.withHint(
+                    "As a transaction of its own, COPY loads any size into an empty table without foreign keys. After"
+                            + " SET ordo.atomic_copy = off, it loads any size into any table, in parts that remain after an error.");
+        }
+    }
+}

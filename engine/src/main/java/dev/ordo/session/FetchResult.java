@@ -1,0 +1,38 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.SessionStatement;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one FETCH or MOVE takes from a cursor. */
+final class FetchResult implements StatementResult {
+    private final SessionStatement.Fetch fetch;
+    private final StatementResult cursor;
+    private long rowCount;
+
+    FetchResult(SessionStatement.Fetch fetch, StatementResult cursor) {
+        this.fetch = fetch;
+        this.cursor = cursor;
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] nextRow() {
+        @Nullable Object[] row = rowCount < fetch.rowCount() ? cursor.nextRow() : null;
+        rowCount += row == null ? 0 : 1;
+        return row;
+    }
+
+    @Override
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public String getCommandTag() {
+        return (fetch.isMove() ? "MOVE " : "FETCH ") + rowCount;
+    }
+
+    /** Leaves the cursor open. */
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,16 @@
+package dev.ordo.session;
+
+/** The format codes of parameters or result columns: one for all values, or one for each. */
+public record Formats(boolean[] binaryFlags) {
+    public static final Formats TEXT = new Formats(new boolean[] {false});
+    public static final Formats BINARY = new Formats(new boolean[] {true});
+
+    public boolean isBinary(int index) {
+        return binaryFlags[binaryFlags.length == 1 ? 0 : index];
+    }
+
+    /** Returns whether there is a format for each of {@code valueCount} values, and none to spare. */
+    boolean covers(int valueCount) {
+        return binaryFlags.length == 1 || binaryFlags.length == valueCount;
+    }
+}

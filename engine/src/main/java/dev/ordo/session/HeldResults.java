@@ -1,0 +1,67 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.transaction.QueryResult;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The results of the open transaction that are in the output buffer and that the client has not received. */
+final class HeldResults {
+    /** The complete response to one Execute, at {@code [start, end)} of the output. */
+    private record Entry(Portal portal, QueryResult result, long maxRowCount, long start, long end) {}
+
+    private final ResponseWriter writer;
+    private final List<Entry> entries = new ArrayList<>();
+    private long lastResponseStart;
+    private long lastResponseEnd = -1;
+
+    HeldResults(ResponseWriter writer) {
+        this.writer = writer;
+    }
+
+    /** Records that the output from {@code start} on is the response of {@code portal}, which has completed. */
+    void add(Portal portal, long maxRowCount, long start) {
+        lastResponseStart = start;
+        lastResponseEnd = writer.getPosition();
+        if (portal.result instanceof QueryResult result) {
+            entries.add(new Entry(portal, result, maxRowCount, start, lastResponseEnd));
+        }
+    }
+
+    void clear() {
+        entries.clear();
+        lastResponseEnd = -1;
+    }
+
+    /** Removes the last statement's response if nothing follows it, so that an error can replace it. */
+    void retractLastResponse() {
+        if (lastResponseEnd == writer.getPosition()) {
+            writer.truncate(lastResponseStart);
+        }
+    }
+
+    /** Replaces each result that the commit replayed. The last comes first, so that the positions stay valid. */
+    void replaceReplayed(ValueContext context) {
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            Entry entry = entries.get(index);
+            QueryResult replayed = entry.result().getReplayedResult();
+            if (replayed != null) {
+                writer.replace(entry.start(), entry.end(), () -> writeReplayed(entry, replayed, context));
+            }
+        }
+    }
+
+    private void writeReplayed(Entry entry, QueryResult replayed, ValueContext context) {
+        Portal portal = entry.portal();
+        for (long rowCount = 0; rowCount < entry.maxRowCount(); rowCount++) {
+            @Nullable Object[] row = replayed.nextRow();
+            if (row == null || portal.columns == null) {
+                writer.writeCommandComplete(replayed.getCommandTag());
+                return;
+            }
+            writer.writeDataRow(portal.columns, portal.formats, row, context);
+        }
+        writer.writePortalSuspended();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.ddl.SchemaChangeDriver;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.Transaction;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the transactions into which a {@link SchemaChangeDriver} splits a DDL statement. */
+final class OnlineSchemaChange {
+    private static final long OVERLOAD_PAUSE_MILLIS = 100;
+
+    private final SchemaChangeDriver driver;
+    private final SessionContext context;
+    private final TransactionBlock block;
+
+    /** The result of the step that is committing. */
+    private @Nullable QueryResult stepResult;
+
+    private OnlineSchemaChange(SchemaChangeDriver driver, SessionContext context, TransactionBlock block) {
+        this.driver = driver;
+        this.context = context;
+        this.block = block;
+    }
+
+    /** Returns null if {@code sql}, which is alone in its transaction, always runs as a single one. */
+    static @Nullable OnlineSchemaChange create(PreparedSql sql, SessionContext context, TransactionBlock block) {
+        SchemaChangeDriver driver = sql.isDdl()
+                ? SchemaChangeDriver.create(new ParsedStatement(sql.getStatement(), sql.getText(), 0, 0))
+                : null;
+        return driver == null ? null : new OnlineSchemaChange(driver, context, block);
+    }
+
+    /** Runs the remaining steps, and sets the result of {@code portal}. Call it again after each suspension. */
+    @Nullable
+    Suspension run(Portal portal, ReadMode mode) {
+        for (String step = driver.getNextStatement(); step != null; step = driver.getNextStatement()) {
+            try {
+                Suspension suspension = runStep(step, mode);
+                if (suspension != null) {
+                    return suspension;
+                }
+            } catch (SqlException e) {
+                stepResult = null;
+                block.rollbackPart();
+                driver.handleError(e);
+                if (e.state() == SqlState.QUERY_CANCELED) {
+                    // The steps that undo the change must not be interrupted in turn.
+                    context.clearCancelRequest();
+                    context.endStatement();
+                } else if (e.state() == SqlState.INSUFFICIENT_RESOURCES) {
+                    return new Suspension.Completion(new CompletableFuture<>()
+                            .completeOnTimeout(true, OVERLOAD_PAUSE_MILLIS, TimeUnit.MILLISECONDS));
+                }
+            }
+        }
+        portal.result = new CommandResult(driver.getResult());
+        return null;
+    }
+
+    private @Nullable Suspension runStep(String step, ReadMode mode) {
+        QueryResult result = stepResult;
+        if (result == null) {
+            Suspension suspension = block.awaitSite();
+            if (suspension != null || mode == ReadMode.NON_BLOCKING) {
+                return suspension != null ? suspension : Suspension.WORKER;
+            }
+            context.checkInterrupted();
+            Transaction transaction = block.beginStatement();
+            result = transaction.execute(transaction.prepare(step, List.of(), mode), Portal.NO_PARAMETERS, mode);
+            stepResult = result;
+        }
+        Suspension suspension = block.commitPart(mode);
+        if (suspension == null) {
+            stepResult = null;
+            QueryResult replayed = result.getReplayedResult();
+            driver.handleCommit((replayed != null ? replayed : result).getCommandTag());
+        }
+        return suspension;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.ordo.session;
+
+import dev.ordo.session.copy.CopyRowEncoder;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters, and the state of its execution. A cursor is a named portal. */
+final class Portal {
+    static final @Nullable Object[] NO_PARAMETERS = {};
+
+    /** Null if the statement has no result set. */
+    @Nullable
+    List<ResultColumn> columns;
+
+    final Formats formats;
+
+    /** The number of savepoints that the session had created before this portal. */
+    final long savepointSequence;
+
+    /** EXECUTE replaces the statement and the parameters by those that it names. */
+    PreparedStatement statement;
+
+    @Nullable
+    Object[] parameters;
+
+    /** Null until the statement has started. */
+    @Nullable
+    StatementResult result;
+
+    /** Whether pulling a row from {@link #result} may block. */
+    boolean isStreaming;
+
+    /** Set if the rows are sent as COPY data. */
+    @Nullable
+    CopyRowEncoder copyEncoder;
+
+    /** The rows sent by earlier Execute messages. */
+    long earlierRowCount;
+
+    /** The rows sent by the current Execute message. */
+    long rowCount;
+
+    boolean isComplete;
+
+    /** The read-only transaction of a cursor WITH HOLD, which lasts until the cursor is closed. */
+    @Nullable
+    Transaction ownTransaction;
+
+    /** Whether the request ends after this statement, so that no later one shares its implicit transaction. */
+    boolean isLastOfRequest;
+
+    /** Whether the statement was, when it began, the only one of its transaction. */
+    boolean isAloneInTransaction;
+
+    Portal(
+            PreparedStatement statement,
+            @Nullable Object[] parameters,
+            @Nullable List<ResultColumn> columns,
+            Formats formats,
+            long savepointSequence) {
+        this.statement = statement;
+        this.parameters = parameters;
+        this.columns = columns;
+        this.formats = formats;
+        this.savepointSequence = savepointSequence;
+    }
+
+    void setResult(QueryResult queryResult) {
+        result = queryResult;
+        isStreaming = !queryResult.isBuffered();
+    }
+
+    void close() {
+        if (result != null && !isComplete) {
+            result.close();
+        }
+        if (ownTransaction != null) {
+            ownTransaction.rollback();
+        }
+    }
+}

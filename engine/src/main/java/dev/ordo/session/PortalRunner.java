@@ -1,0 +1,165 @@
+package dev.ordo.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Executes portals and writes their results. It runs one Execute message, or one simple statement, at a time. */
+final class PortalRunner {
+    private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
+
+    private final SessionContext context;
+    private final ResponseWriter writer;
+    private final TransactionBlock block;
+    private final SessionCommands commands;
+    private final LongAdder statementCount;
+
+    /** The position from which the running portal's response is still held. */
+    private long responseStart;
+
+    private boolean hasBegun;
+    private @Nullable OnlineSchemaChange schemaChange;
+
+    PortalRunner(SessionContext context, TransactionBlock block, SessionCommands commands, LongAdder statementCount) {
+        this.context = context;
+        this.writer = context.writer;
+        this.block = block;
+        this.commands = commands;
+        this.statementCount = statementCount;
+    }
+
+    /** Writes up to {@code maxRowCount} rows of {@code portal}. Call it again after each suspension. */
+    @Nullable
+    Suspension run(Portal portal, long maxRowCount, ReadMode mode) {
+        if (portal.statement.isEmpty()) {
+            writer.writeEmptyQueryResponse();
+            return null;
+        }
+        if (!hasBegun) {
+            begin(portal);
+        }
+        Suspension suspension = portal.result == null ? start(portal, mode) : null;
+        if (suspension == null) {
+            suspension = writeRows(portal, maxRowCount, mode);
+        }
+        if (suspension == null) {
+            reset();
+        }
+        return suspension;
+    }
+
+    /** Abandons the running portal. */
+    void reset() {
+        hasBegun = false;
+        schemaChange = null;
+        context.endStatement();
+    }
+
+    private void begin(Portal portal) {
+        block.checkNotFailed(portal.statement.command());
+        if (portal.isComplete && portal.columns == null) {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run");
+        }
+        if (portal.result != null) {
+            block.markResultsReceived();
+        }
+        portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
+        hasBegun = true;
+        statementCount.increment();
+        portal.earlierRowCount += portal.rowCount;
+        portal.rowCount = 0;
+        responseStart = writer.getPosition();
+        context.beginStatement();
+    }
+
+    private @Nullable Suspension start(Portal portal, ReadMode mode) {
+        SessionStatement command = portal.statement.command();
+        if (command != null) {
+            Suspension suspension = commands.execute(command, portal, mode);
+            // A commit moves the output as it replaces results, and COPY releases it.
+            responseStart = writer.getPosition();
+            if (suspension != null || portal.result != null) {
+                return suspension;
+            }
+        }
+        PreparedSql sql = requireNonNull(portal.statement.sql());
+        if (schemaChange == null && portal.isAloneInTransaction) {
+            schemaChange = OnlineSchemaChange.create(sql, context, block);
+        }
+        if (schemaChange != null) {
+            return schemaChange.run(portal, mode);
+        }
+        Suspension suspension = block.awaitSite();
+        if (suspension == null) {
+            context.checkInterrupted();
+            executeSql(sql, portal, mode);
+        }
+        return suspension;
+    }
+
+    private void executeSql(PreparedSql sql, Portal portal, ReadMode mode) {
+        try {
+            portal.setResult(block.beginStatement().execute(sql, portal.parameters, mode));
+            if (portal.columns != null) {
+                portal.columns = sql.getColumns(); // A new plan can bring new enum labels.
+            }
+        } catch (SqlException e) {
+            throw StatementPreparer.shiftPosition(e, portal.statement.positionOffset());
+        }
+    }
+
+    private @Nullable Suspension writeRows(Portal portal, long maxRowCount, ReadMode mode) {
+        if (portal.isStreaming && mode == ReadMode.NON_BLOCKING) {
+            return Suspension.WORKER;
+        }
+        StatementResult result = requireNonNull(portal.result);
+        while (portal.columns == null || portal.rowCount < maxRowCount) {
+            @Nullable Object[] row = portal.isComplete ? null : result.nextRow();
+            if (row == null) {
+                complete(portal, result, maxRowCount);
+                return null;
+            }
+            if (portal.copyEncoder != null) {
+                portal.copyEncoder.writeRow(row, block.valueContext);
+            } else if (portal.columns != null) {
+                writer.writeDataRow(portal.columns, portal.formats, row, block.valueContext);
+            }
+            if (++portal.rowCount % INTERRUPT_CHECK_INTERVAL_ROWS == 0) {
+                context.checkInterrupted();
+            }
+            if (writer.isFull()) {
+                block.releaseOutput();
+                responseStart = writer.getPosition();
+                return Suspension.OUTPUT;
+            }
+        }
+        block.markResultsReceived();
+        block.endStatement();
+        writer.writePortalSuspended();
+        return null;
+    }
+
+    private void complete(Portal portal, StatementResult result, long maxRowCount) {
+        String tag = result.getCommandTag();
+        portal.close();
+        portal.isComplete = true;
+        block.endStatement();
+        if (portal.copyEncoder != null) {
+            portal.copyEncoder.writeTrailer();
+            writer.writeCopyDone();
+            responseStart = writer.getPosition();
+            tag = "COPY " + portal.rowCount;
+        } else if (portal.earlierRowCount > 0 && tag.startsWith("SELECT ")) {
+            tag = "SELECT " + portal.rowCount;
+        }
+        writer.writeCommandComplete(tag);
+        block.heldResults.add(portal, maxRowCount, responseStart);
+    }
+}

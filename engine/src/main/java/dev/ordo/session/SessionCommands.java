@@ -1,0 +1,324 @@
+package dev.ordo.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.session.TransactionBlock.State;
+import dev.ordo.session.settings.Setting;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.ast.SessionStatement.Begin;
+import dev.ordo.sql.ast.SessionStatement.CloseCursor;
+import dev.ordo.sql.ast.SessionStatement.Commit;
+import dev.ordo.sql.ast.SessionStatement.Copy;
+import dev.ordo.sql.ast.SessionStatement.Deallocate;
+import dev.ordo.sql.ast.SessionStatement.DeclareCursor;
+import dev.ordo.sql.ast.SessionStatement.Discard;
+import dev.ordo.sql.ast.SessionStatement.Execute;
+import dev.ordo.sql.ast.SessionStatement.Fetch;
+import dev.ordo.sql.ast.SessionStatement.Prepare;
+import dev.ordo.sql.ast.SessionStatement.ReleaseSavepoint;
+import dev.ordo.sql.ast.SessionStatement.ResetVariable;
+import dev.ordo.sql.ast.SessionStatement.Rollback;
+import dev.ordo.sql.ast.SessionStatement.RollbackToSavepoint;
+import dev.ordo.sql.ast.SessionStatement.Savepoint;
+import dev.ordo.sql.ast.SessionStatement.SetConstraints;
+import dev.ordo.sql.ast.SessionStatement.SetTransaction;
+import dev.ordo.sql.ast.SessionStatement.SetVariable;
+import dev.ordo.sql.ast.SessionStatement.ShowVariable;
+import dev.ordo.sql.ast.SessionStatement.Unlisten;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the statements that concern the session rather than the data. */
+final class SessionCommands {
+    private final SessionContext context;
+    private final SessionObjects objects;
+    private final TransactionBlock block;
+    private final StatementPreparer preparer;
+    private final CopyCommands copyCommands;
+
+    SessionCommands(
+            SessionContext context,
+            SessionObjects objects,
+            TransactionBlock block,
+            StatementPreparer preparer,
+            CopyCommands copyCommands) {
+        this.context = context;
+        this.objects = objects;
+        this.block = block;
+        this.preparer = preparer;
+        this.copyCommands = copyCommands;
+    }
+
+    /**
+     * Executes {@code command} and sets the result of {@code portal}; EXECUTE replaces the portal's statement instead.
+     * Call it again after each suspension.
+     */
+    @Nullable
+    Suspension execute(SessionStatement command, Portal portal, ReadMode mode) {
+        Suspension suspension = readsData(command) ? block.awaitSite() : null;
+        if (suspension != null) {
+            return suspension;
+        }
+        return switch (command) {
+            case Begin begin -> complete(portal, beginBlock(begin));
+            case Commit commit -> endBlock(portal, block.getState() != State.FAILED, commit.chain(), mode);
+            case Rollback rollback -> endBlock(portal, false, rollback.chain(), mode);
+            case Savepoint savepoint -> {
+                block.createSavepoint(savepoint.name());
+                yield complete(portal, "SAVEPOINT");
+            }
+            case ReleaseSavepoint release -> {
+                block.releaseSavepoint(release.name());
+                yield complete(portal, "RELEASE");
+            }
+            case RollbackToSavepoint rollback -> {
+                block.rollbackToSavepoint(rollback.name());
+                yield complete(portal, "ROLLBACK");
+            }
+            case SetTransaction set -> {
+                setReadOnly(set.modes().readOnly(), set.isSessionDefault());
+                yield complete(portal, "SET");
+            }
+            case SetVariable set -> complete(portal, setVariable(set));
+            case ResetVariable reset -> complete(portal, resetVariable(reset.name()));
+            case ShowVariable show -> showVariable(portal, show.name());
+            case SetConstraints set -> complete(portal, setConstraints(set, mode));
+            case Discard discard -> complete(portal, discard(discard.target()));
+            case Prepare prepare -> complete(portal, prepare(prepare, mode));
+            case Execute execute -> bindArguments(execute, portal, mode);
+            case Deallocate deallocate -> complete(portal, deallocate(deallocate.name()));
+            case DeclareCursor declaration -> complete(portal, declareCursor(declaration, portal, mode));
+            case Fetch fetch -> fetch(fetch, portal);
+            case CloseCursor close -> complete(portal, closeCursor(close.name()));
+            case Unlisten _ -> complete(portal, "UNLISTEN");
+            case Copy copy -> copyCommands.execute(copy, portal, mode);
+        };
+    }
+
+    /** {@code ordo.seqno} must cover the client's own commits at other sites, as a read does. */
+    private static boolean readsData(SessionStatement command) {
+        return command instanceof Prepare
+                || command instanceof Execute
+                || command instanceof DeclareCursor
+                || command instanceof SetConstraints
+                || (command instanceof ShowVariable(String name)
+                        && name != null
+                        && Setting.find(name) == Setting.SEQNO);
+    }
+
+    private static @Nullable Suspension complete(Portal portal, String tag) {
+        portal.result = new CommandResult(tag);
+        return null;
+    }
+
+    private String beginBlock(Begin begin) {
+        if (block.getState() != State.IMPLICIT) {
+            context.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        block.beginBlock();
+        setReadOnly(begin.modes().readOnly(), false);
+        return begin.isStartTransaction() ? "START TRANSACTION" : "BEGIN";
+    }
+
+    private @Nullable Suspension endBlock(Portal portal, boolean isCommit, boolean chain, ReadMode mode) {
+        String tag = isCommit ? "COMMIT" : "ROLLBACK";
+        boolean wasInBlock = block.getState() != State.IMPLICIT;
+        if (chain) {
+            block.checkInBlock(tag + " AND CHAIN");
+        }
+        boolean wasReadOnly = context.settings.isTransactionReadOnly();
+        if (isCommit) {
+            Suspension suspension = block.commit(mode);
+            if (suspension != null) {
+                return suspension;
+            }
+        } else {
+            block.rollback();
+        }
+        if (!wasInBlock) {
+            context.sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+        }
+        if (chain) {
+            block.beginBlock();
+            setReadOnly(wasReadOnly, false);
+        }
+        return complete(portal, tag);
+    }
+
+    private void setReadOnly(@Nullable Boolean isReadOnly, boolean isSessionDefault) {
+        if (isReadOnly != null) {
+            Setting setting = isSessionDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY;
+            context.set(setting.getDisplayName(), isReadOnly.toString(), false);
+        }
+    }
+
+    private String setVariable(SetVariable set) {
+        context.set(set.name(), set.values().isEmpty() ? null : Identifiers.formatSettingValue(set), set.isLocal());
+        return "SET";
+    }
+
+    private String resetVariable(@Nullable String name) {
+        if (name == null) {
+            context.settings.resetAll();
+        } else {
+            context.set(name, null, false);
+        }
+        return "RESET";
+    }
+
+    private @Nullable Suspension showVariable(Portal portal, @Nullable String name) {
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        if (name != null) {
+            rows.add(new Object[] {context.getSetting(name)});
+        } else {
+            Arrays.stream(Setting.values())
+                    .sorted(Comparator.comparing(Setting::getDisplayName, String.CASE_INSENSITIVE_ORDER))
+                    .forEach(setting -> rows.add(new Object[] {setting.getDisplayName(), context.getValue(setting)}));
+        }
+        portal.result = new CommandResult("SHOW", rows);
+        return null;
+    }
+
+    private String setConstraints(SetConstraints set, ReadMode mode) {
+
+        return block.beginStatement()
+                .runOperation(
+                        (transaction, sqlContext) -> {
+                            context.engine.getSqlEngine().setConstraintMode(set, transaction, sqlContext);
+                            return "SET CONSTRAINTS";
+                        },
+                        false,
+                        mode);
+    }
+
+    private String discard(String target) {
+        if (target.equals("all")) {
+            if (block.getState() != State.IMPLICIT) {
+                throw new SqlException(
+                        SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+            }
+            context.set(Setting.ROLE.getDisplayName(), null, false);
+            context.settings.resetAll();
+            objects.closeAllPortals();
+            objects.removeNamedStatements();
+            block.resetConnection();
+        }
+        return "DISCARD " + target.toUpperCase(Locale.ROOT);
+    }
+
+    private String prepare(Prepare prepare, ReadMode mode) {
+        List<String> searchPath = Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName());
+        List<@Nullable SqlType> types = new ArrayList<>();
+        prepare.parameterTypes()
+                .forEach(name -> types.add(context.engine.getCatalog().getType(name, searchPath)));
+        objects.addStatement(prepare.name(), preparer.prepare(ScriptStatement.of(prepare.statement()), types, mode));
+        return "PREPARE";
+    }
+
+    /** Evaluates the arguments with a query, whose result is final because the statement depends on it. */
+    private @Nullable Suspension bindArguments(Execute execute, Portal portal, ReadMode mode) {
+        PreparedStatement target = preparer.getExecutableStatement(execute.name());
+        List<SqlType> types = target.parameterTypes();
+        if (execute.arguments().size() != types.size()) {
+            throw new SqlException(
+                            SqlState.SYNTAX_ERROR,
+                            "wrong number of parameters for prepared statement \"%s\"".formatted(execute.name()))
+                    .withDetail("Expected %d parameters but got %d."
+                            .formatted(types.size(), execute.arguments().size()));
+        }
+        if (!Objects.equals(portal.columns, preparer.getColumns(target))) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, ClientSession.RESULT_TYPE_CHANGE_MESSAGE);
+        }
+        @Nullable Object[] arguments = Portal.NO_PARAMETERS;
+        if (!types.isEmpty()) {
+            StringJoiner query = new StringJoiner(", ", "SELECT ", "");
+            for (int index = 0; index < types.size(); index++) {
+                query.add("CAST(%s AS %s)"
+                        .formatted(execute.arguments().get(index).text(), formatTypeName(types.get(index))));
+            }
+            Transaction transaction = block.beginStatement();
+            PreparedSql sql = transaction.prepare(query.toString(), portal.statement.parameterTypes(), mode);
+            try (QueryResult result = transaction.execute(sql, portal.parameters, mode)) {
+                arguments = result.nextRow();
+            }
+            block.markResultsReceived();
+        }
+        if (arguments == null) {
+            throw SqlException.unsupported("a set-returning function in an EXECUTE parameter");
+        }
+        portal.statement = target;
+        portal.parameters = arguments;
+        return null;
+    }
+
+    private static String formatTypeName(SqlType type) {
+        return type.isArray() && type.elementType().kind() == TypeKind.ENUM
+                ? formatTypeName(type.elementType()) + "[]"
+                : "\"" + type.name().replace("\"", "\"\"") + "\"";
+    }
+
+    private String deallocate(@Nullable String name) {
+        if (name == null) {
+            objects.removeNamedStatements();
+            return "DEALLOCATE ALL";
+        }
+        objects.getStatement(name);
+        objects.removeStatement(name);
+        return "DEALLOCATE";
+    }
+
+    private String declareCursor(DeclareCursor declaration, Portal portal, ReadMode mode) {
+        PreparedSql query = requireNonNull(portal.statement.sql());
+        if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
+            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
+        }
+        Portal cursor = preparer.createPortal(
+                new PreparedStatement(query, null, query.getParameterTypes(), 0), portal.parameters, Formats.TEXT);
+        cursor.setResult(block.beginStatement().execute(query, portal.parameters, mode));
+        block.markResultsReceived();
+        objects.addPortal(declaration.name(), cursor);
+        if (declaration.withHold()) {
+            cursor.ownTransaction = block.detachTransaction();
+        }
+        return "DECLARE CURSOR";
+    }
+
+    private @Nullable Suspension fetch(Fetch fetch, Portal portal) {
+        Portal cursor = objects.getPortal(fetch.cursorName());
+        if (cursor.result == null
+                || cursor.isComplete
+                || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
+            throw new SqlException(
+                    SqlState.INVALID_CURSOR_STATE, "\"%s\" is not an open cursor".formatted(fetch.cursorName()));
+        }
+        portal.result = new FetchResult(fetch, cursor.result);
+        portal.isStreaming = cursor.isStreaming;
+        return null;
+    }
+
+    private String closeCursor(@Nullable String name) {
+        if (name == null) {
+            objects.closeAllPortals();
+            return "CLOSE CURSOR ALL";
+        }
+        objects.getPortal(name);
+        objects.closePortal(name);
+        return "CLOSE CURSOR";
+    }
+}

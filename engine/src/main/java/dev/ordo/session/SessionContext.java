@@ -1,0 +1,224 @@
+package dev.ordo.session;
+
+import dev.ordo.session.settings.SessionSettings;
+import dev.ordo.session.settings.Setting;
+import dev.ordo.session.settings.SettingValues;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.transaction.ClientContext;
+import dev.ordo.transaction.Engine;
+import java.net.InetAddress;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A session's identity, settings, notices and interruptions. */
+final class SessionContext implements ClientContext {
+    private static final String NO_ROLE = "none";
+
+    final Engine engine;
+    final ResponseWriter writer;
+    final SessionSettings settings;
+
+    private final String userName;
+    private final String clientAddress;
+    private final int processId;
+    private final SessionRoles roles;
+
+    private SettingValues identityValues = SettingValues.DEFAULTS;
+    private String clientIdentity = "";
+
+    private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
+    private SettingValues lastReportedValues = SettingValues.DEFAULTS;
+    private boolean wasCurrent;
+
+    private volatile boolean isCancelRequested;
+    private boolean hasDeadline;
+    private long deadlineNanos;
+
+    SessionContext(Engine engine, ResponseWriter writer, String userName, InetAddress clientAddress, int processId) {
+        this.engine = engine;
+        this.writer = writer;
+        this.settings = new SessionSettings(userName);
+        this.userName = userName;
+        this.clientAddress = clientAddress.getHostAddress();
+        this.processId = processId;
+        this.roles = new SessionRoles(engine.getCatalog().getRole(userName));
+    }
+
+    @Override
+    public String getUserName() {
+        return userName;
+    }
+
+    @Override
+    public String getRoleName() {
+        String roleName = settings.getValues().get(Setting.ROLE);
+        return roleName.equals(NO_ROLE) ? userName : roleName;
+    }
+
+    @Override
+    public void checkRole(Catalog catalog) {
+        roles.checkRole(catalog, getRoleName());
+    }
+
+    @Override
+    public String getClientIdentity() {
+        SettingValues values = settings.getValues();
+        if (!values.equals(identityValues)) {
+            identityValues = values;
+            String clientId = values.get(Setting.CLIENT_ID);
+            String identity = clientId.isEmpty()
+                    ? String.join("\0", userName, values.get(Setting.APPLICATION_NAME), clientAddress)
+                    : clientId;
+            clientIdentity = identity.equals(clientIdentity) ? clientIdentity : identity;
+        }
+        return clientIdentity;
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return settings.getValues().getSearchPath();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return settings.getValues().getIntervalStyle();
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return settings.getValues().getTimeZone();
+    }
+
+    @Override
+    public int getProcessId() {
+        return processId;
+    }
+
+    @Override
+    public @Nullable String findSetting(String name) {
+        Setting setting = Setting.find(name);
+        return setting == null ? settings.getValues().findCustom(name) : getValue(setting);
+    }
+
+    String getSetting(String name) {
+        String value = findSetting(name);
+        if (value == null) {
+            throw SessionSettings.createUnknownSettingError(name);
+        }
+        return value;
+    }
+
+    /** A site without a lease reports itself as a read-only standby, which multi-host clients skip. */
+    String getValue(Setting setting) {
+        return switch (setting) {
+            case SEQNO -> Long.toString(engine.getAppliedSeqno());
+            case IN_HOT_STANDBY -> formatBoolean(!engine.isCurrent());
+            case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isCurrent());
+            case IS_SUPERUSER -> {
+                Role role = engine.getCatalog().findRole(getRoleName());
+                yield formatBoolean(role != null && role.isSuperuser());
+            }
+            default -> settings.getValues().get(setting);
+        };
+    }
+
+    @Override
+    public Runnable saveSettings() {
+        SessionSettings.Checkpoint checkpoint = settings.createCheckpoint();
+        return () -> settings.restore(checkpoint);
+    }
+
+    @Override
+    public String changeSetting(String name, String value, boolean isLocal) {
+        set(name, value, isLocal);
+        return getSetting(name);
+    }
+
+    /** Sets a setting after checking the user's right to; a null {@code value} resets it. */
+    void set(String name, @Nullable String value, boolean isLocal) {
+        Setting setting = Setting.find(name);
+        if (setting == Setting.ROLE && value != null && !value.equals(NO_ROLE)) {
+            roles.authorizeRole(engine.getCatalog(), value);
+        }
+        if (setting == Setting.SESSION_AUTHORIZATION) {
+            if (value != null && !value.equals(userName)) {
+                throw SqlException.unsupported("SET SESSION AUTHORIZATION to another user")
+                        .withHint("Use SET ROLE.");
+            }
+            settings.set(Setting.ROLE.getDisplayName(), NO_ROLE, isLocal);
+        }
+        settings.set(name, value, isLocal);
+    }
+
+    /** Writes ParameterStatus for each reported setting whose value the client does not know yet. */
+    void reportChangedSettings() {
+        boolean isCurrent = engine.isCurrent();
+        if (settings.getValues().equals(lastReportedValues) && isCurrent == wasCurrent) {
+            return;
+        }
+        lastReportedValues = settings.getValues();
+        wasCurrent = isCurrent;
+        for (Setting setting : Setting.REPORTED) {
+            String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isCurrent) : getValue(setting);
+            if (!value.equals(reportedValues.put(setting, value))) {
+                writer.writeParameterStatus(setting.getDisplayName(), value);
+            }
+        }
+    }
+
+    @Override
+    public void sendNotice(String severity, SqlException notice) {
+        if (settings.getValues().allowsNotice(severity)) {
+            writer.writeNotice(severity, notice);
+        }
+    }
+
+    void sendWarning(SqlState state, String message) {
+        sendNotice("WARNING", new SqlException(state, message));
+    }
+
+    /** Starts {@code statement_timeout}. */
+    void beginStatement() {
+        long timeoutNanos = settings.getValues().getStatementTimeoutNanos();
+        hasDeadline = timeoutNanos > 0;
+        if (hasDeadline) {
+            deadlineNanos = System.nanoTime() + timeoutNanos;
+        }
+    }
+
+    void endStatement() {
+        hasDeadline = false;
+    }
+
+    /** Thread-safe. */
+    void requestCancel() {
+        isCancelRequested = true;
+    }
+
+    void clearCancelRequest() {
+        if (isCancelRequested) {
+            isCancelRequested = false;
+        }
+    }
+
+    @Override
+    public void checkInterrupted() {
+        if (isCancelRequested) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        }
+        if (hasDeadline && System.nanoTime() - deadlineNanos > 0) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+        }
+    }
+
+    private static String formatBoolean(boolean value) {
+        return value ? "on" : "off";
+    }
+}

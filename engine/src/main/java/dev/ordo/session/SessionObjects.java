@@ -1,0 +1,97 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A session's prepared statements and portals. The empty name is the unnamed one, which a new one replaces. */
+final class SessionObjects {
+    private static final int MAX_STATEMENT_COUNT = 10_000;
+    private static final int MAX_PORTAL_COUNT = 1_000;
+
+    private final Map<String, PreparedStatement> statements = new HashMap<>();
+    private final Map<String, Portal> portals = new HashMap<>(4);
+
+    void addStatement(String name, PreparedStatement statement) {
+        if (!name.isEmpty() && statements.containsKey(name)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists".formatted(name));
+        }
+        checkCount(name, statements.size(), "maxPreparedStatementCount", MAX_STATEMENT_COUNT);
+        statements.put(name, statement);
+    }
+
+    PreparedStatement getStatement(String name) {
+        PreparedStatement statement = statements.get(name);
+        if (statement == null) {
+            throw new SqlException(
+                    SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist".formatted(name));
+        }
+        return statement;
+    }
+
+    void removeStatement(String name) {
+        statements.remove(name);
+    }
+
+    void removeNamedStatements() {
+        statements.keySet().removeIf(name -> !name.isEmpty());
+    }
+
+    void addPortal(String name, Portal portal) {
+        if (!name.isEmpty() && portals.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
+        }
+        checkCount(name, portals.size(), "maxPortalCount", MAX_PORTAL_COUNT);
+        Portal replaced = portals.put(name, portal);
+        if (replaced != null) {
+            replaced.close();
+        }
+    }
+
+    Portal getPortal(String name) {
+        Portal portal = portals.get(name);
+        if (portal == null) {
+            throw new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist".formatted(name));
+        }
+        return portal;
+    }
+
+    void closePortal(String name) {
+        Portal portal = portals.remove(name);
+        if (portal != null) {
+            portal.close();
+        }
+    }
+
+    /** Closes the transaction's portals whose {@link Portal#savepointSequence} is at least {@code savepointSequence}. */
+    void closePortalsSince(long savepointSequence) {
+        var iterator = portals.values().iterator();
+        while (iterator.hasNext()) {
+            Portal portal = iterator.next();
+            if (portal.savepointSequence >= savepointSequence && portal.ownTransaction == null) {
+                iterator.remove();
+                portal.close();
+            }
+        }
+    }
+
+    /** Closes the portals that end with the transaction. */
+    void closeTransactionPortals() {
+        closePortalsSince(0);
+    }
+
+    void closeAllPortals() {
+        portals.values().forEach(Portal::close);
+        portals.clear();
+    }
+
+    private static void checkCount(String name, int count, String limitName, int limit) {
+        if (count >= limit && !name.isEmpty()) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the session has reached %s=%d; close the unused ones".formatted(limitName, limit));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Transaction;
+import java.time.Instant;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The context in which a session decodes parameters and encodes results. */
+final class SessionValueContext implements ValueContext {
+    /** Parameters and COPY fields are outside the memory budget, so their size must be in proportion to the message. */
+    private static final int MAX_IMPLIED_DIGITS = 400;
+
+    private final SessionContext context;
+    private final Supplier<@Nullable Transaction> writingTransaction;
+
+    /** @param writingTransaction gives the open transaction if it has written, and so may have its own catalog */
+    SessionValueContext(SessionContext context, Supplier<@Nullable Transaction> writingTransaction) {
+        this.context = context;
+        this.writingTransaction = writingTransaction;
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return context.getIntervalStyle();
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return context.getTimeZone();
+    }
+
+    @Override
+    public int getMaxImpliedDigits() {
+        return MAX_IMPLIED_DIGITS;
+    }
+
+    @Override
+    public long getTransactionTimestamp() {
+        return DateTimes.fromInstant(Instant.now());
+    }
+
+    @Override
+    public long resolveObjectOid(SqlType type, String name) {
+        Transaction transaction = writingTransaction.get();
+        return transaction == null
+                ? getCommittedNames().resolveOid(type, name)
+                : lookUp(transaction, names -> names.resolveObjectOid(type, name));
+    }
+
+    @Override
+    public @Nullable String findObjectName(SqlType type, long oid) {
+        Transaction transaction = writingTransaction.get();
+        return transaction == null
+                ? getCommittedNames().findName(type, oid)
+                : this.<@Nullable String>lookUp(transaction, names -> names.findObjectName(type, oid));
+    }
+
+    /** Returns {@code type} with the enum labels that were added after a statement was prepared with it. */
+    SqlType refreshLabels(SqlType type) {
+        SqlType scalarType = type.isArray() ? type.elementType() : type;
+        SqlType latest =
+                scalarType.kind() == TypeKind.ENUM ? context.engine.getCatalog().findType(scalarType.oid()) : null;
+        if (latest != null && latest.labels().size() >= scalarType.labels().size()) {
+            return type.isArray() ? latest.arrayType() : latest;
+        }
+        return type;
+    }
+
+    private ObjectNames getCommittedNames() {
+        return new ObjectNames(
+                context.engine.getCatalog(), Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName()));
+    }
+
+    /** It does not block in practice, because the transaction's statements have already loaded its catalog. */
+    private <T extends @Nullable Object> T lookUp(Transaction transaction, Function<ValueContext, T> lookup) {
+        return transaction.runOperation(
+                (keyspace, sqlContext) ->
+                        lookup.apply(context.engine.getSqlEngine().createValueContext(keyspace, sqlContext)),
+                false,
+                ReadMode.BLOCKING);
+    }
+}

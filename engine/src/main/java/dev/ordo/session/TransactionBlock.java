@@ -1,0 +1,352 @@
+package dev.ordo.session;
+
+import dev.ordo.session.settings.SessionSettings;
+import dev.ordo.session.settings.Setting;
+import dev.ordo.session.settings.SettingValues;
+import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.TransactionOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's transaction state. A session is always in a transaction: an implicit one, which ends with the simple
+ * query or at Sync, or a block. The engine's transaction begins when a statement needs it.
+ *
+ * <pre>
+ * IMPLICIT -- BEGIN --> IN_BLOCK -- error --> FAILED -- ROLLBACK TO --> IN_BLOCK
+ * IN_BLOCK, FAILED -- COMMIT, ROLLBACK --> IMPLICIT
+ * </pre>
+ */
+final class TransactionBlock {
+    /** The states, with their indicators in ReadyForQuery. */
+    enum State {
+        IMPLICIT('I'),
+        IN_BLOCK('T'),
+        FAILED('E');
+
+        final char indicator;
+
+        State(char indicator) {
+            this.indicator = indicator;
+        }
+    }
+
+    private record Savepoint(
+            String name,
+            long sequence,
+            int engineSavepoint,
+            SessionSettings.Checkpoint settings,
+            DeferredConstraints.Modes constraintModes) {}
+
+    private static final int MAX_SAVEPOINT_COUNT = 100_000;
+
+    final HeldResults heldResults;
+    final SessionValueContext valueContext;
+
+    private final SessionContext context;
+    private final SessionObjects objects;
+    private final Connection connection;
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private State state = State.IMPLICIT;
+    private long savepointSequence;
+    private @Nullable Transaction transaction;
+
+    /** The values from which the options of {@link #transaction} were derived. */
+    private SettingValues appliedValues = SettingValues.DEFAULTS;
+
+    /** Whether a statement has run or failed, which uses up the request id. Merely preparing one does not. */
+    private boolean hasAttemptedStatement;
+
+    /** Whether the current statement has had its wait for the site, in vain or not. */
+    private boolean hasAwaitedSite;
+
+    private @Nullable CompletableFuture<Long> outcome;
+
+    TransactionBlock(SessionContext context, SessionObjects objects) {
+        this.context = context;
+        this.objects = objects;
+        this.connection = context.engine.openConnection(context);
+        this.heldResults = new HeldResults(context.writer);
+        this.valueContext = new SessionValueContext(context, this::findWritingTransaction);
+    }
+
+    State getState() {
+        return state;
+    }
+
+    boolean isOpen() {
+        return state != State.IMPLICIT || transaction != null;
+    }
+
+    private @Nullable Transaction findWritingTransaction() {
+        return transaction != null && outcome == null && transaction.hasWrites() ? transaction : null;
+    }
+
+    /** Returns whether a statement that starts now, and is the last of its request, is a transaction of its own. */
+    boolean canCommitInParts() {
+        return state == State.IMPLICIT
+                && (transaction == null || !transaction.hasSnapshot())
+                && context.settings.getValues().get(Setting.REQUEST_ID).isEmpty();
+    }
+
+    long getSavepointSequence() {
+        return savepointSequence;
+    }
+
+    /** Returns the engine's transaction, with the options that the settings give now. */
+    Transaction getTransaction() {
+        Transaction current = transaction;
+        if (current == null) {
+            current = connection.beginTransaction(createOptions());
+            transaction = current;
+        } else if (!context.settings.getValues().equals(appliedValues)) {
+            current.setOptions(createOptions());
+        }
+        appliedValues = context.settings.getValues();
+        return current;
+    }
+
+    /** As {@link #getTransaction}, to run a statement. */
+    Transaction beginStatement() {
+        hasAttemptedStatement = true;
+        return getTransaction();
+    }
+
+    /** Hands the engine's transaction, which has only read, to the caller. Later statements get a new one. */
+    Transaction detachTransaction() {
+        Transaction detached = getTransaction();
+        transaction = null;
+        return detached;
+    }
+
+    /** Refuses a change of the settings that comes too late for the transaction that it is meant for. */
+    void endStatement() {
+        hasAwaitedSite = false;
+        if (transaction != null && (state == State.IN_BLOCK || transaction.hasWrites())) {
+            getTransaction();
+        }
+    }
+
+    private TransactionOptions createOptions() {
+        SettingValues values = context.settings.getValues();
+        String requestId = values.get(Setting.REQUEST_ID);
+        return new TransactionOptions(
+                values.getReadConsistency(),
+                values.getMinSeqno(),
+                requestId.isEmpty() ? null : requestId,
+                context.settings.isTransactionReadOnly());
+    }
+
+    /** Returns null if the next statement can run, or fail, now. */
+    @Nullable
+    Suspension awaitSite() {
+        if (hasAwaitedSite) {
+            return null;
+        }
+        CompletableFuture<Void> ready = getTransaction().awaitReady();
+        if (ready.isDone()) {
+            return null;
+        }
+        hasAwaitedSite = true;
+        return new Suspension.Completion(ready);
+    }
+
+    /** Makes the results so far final: replay must reproduce them. */
+    void markResultsReceived() {
+        heldResults.clear();
+        if (transaction != null) {
+            transaction.markResultsReceived();
+        }
+    }
+
+    /** Allows the output so far to be sent. */
+    void releaseOutput() {
+        hasAwaitedSite = false;
+        markResultsReceived();
+        context.writer.release();
+    }
+
+    /** Throws if the block has failed, unless {@code statement} can end that state. */
+    void checkNotFailed(@Nullable SessionStatement statement) {
+        if (state == State.FAILED
+                && !(statement instanceof SessionStatement.Commit
+                        || statement instanceof SessionStatement.Rollback
+                        || statement instanceof SessionStatement.RollbackToSavepoint)) {
+            throw new SqlException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    void checkInBlock(String commandName) {
+        if (state == State.IMPLICIT) {
+            throw new SqlException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, commandName + " can only be used in transaction blocks");
+        }
+    }
+
+    void beginBlock() {
+        state = State.IN_BLOCK;
+    }
+
+    /** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
+    @Nullable
+    Suspension commit(ReadMode mode) {
+        if (outcome == null) {
+            objects.closeTransactionPortals();
+            if (transaction == null) {
+                endTransaction(true);
+                return null;
+            }
+            if (!hasAttemptedStatement) {
+                transaction.rollback();
+                endTransaction(true);
+                return null;
+            }
+            outcome = transaction.commit(mode);
+        }
+        if (!outcome.isDone()) {
+            return new Suspension.Completion(outcome);
+        }
+        if (outcome.isCompletedExceptionally()) {
+            Throwable failure = outcome.exceptionNow();
+            if (state == State.IMPLICIT) {
+                heldResults.retractLastResponse();
+            }
+            rollback();
+            throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
+        }
+        heldResults.replaceReplayed(valueContext);
+        endTransaction(true);
+        return null;
+    }
+
+    /** As {@link #commit}, in the middle of a statement: the settings of the implicit transaction stay in effect. */
+    @Nullable
+    Suspension commitPart(ReadMode mode) {
+        SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
+        try {
+            return commit(mode);
+        } finally {
+            context.settings.restore(settings);
+        }
+    }
+
+    /** As {@link #rollback}, in the middle of a statement. */
+    void rollbackPart() {
+        SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
+        rollback();
+        context.settings.restore(settings);
+    }
+
+    void rollback() {
+        objects.closeTransactionPortals();
+        if (transaction != null) {
+            transaction.rollback();
+        }
+        endTransaction(false);
+    }
+
+    /**
+     * If {@code error} says at the first statement that the request has committed, returns a future that completes when
+     * all sites of the client show that commit. Returns null otherwise: a refusal at the commit has waited already.
+     */
+    @Nullable
+    CompletableFuture<?> confirmDuplicate(SqlException error) {
+        String requestId = transaction == null ? null : transaction.getOptions().requestId();
+        return requestId != null && error.state() == SqlState.DUPLICATE_REQUEST
+                ? connection.resolveRequest(requestId)
+                : null;
+    }
+
+    /** Handles an error: an implicit transaction ends, and a block fails. */
+    void fail(boolean keepsImplicitRequestId) {
+        hasAttemptedStatement = state != State.IMPLICIT || !keepsImplicitRequestId;
+        if (state == State.IMPLICIT) {
+            rollback();
+            return;
+        }
+        if (savepoints.isEmpty()) {
+            rollback();
+        }
+        state = State.FAILED;
+    }
+
+    private void endTransaction(boolean isCommit) {
+        // A request id that set_config() supplied after a read-only transaction had begun is for the next one.
+        String requestId = transaction != null
+                ? transaction.getOptions().requestId()
+                : context.settings.getValues().get(Setting.REQUEST_ID);
+        context.settings.endTransaction(isCommit);
+        if (hasAttemptedStatement && requestId != null) {
+            context.settings.consumeRequestId(requestId);
+        }
+        state = State.IMPLICIT;
+        transaction = null;
+        outcome = null;
+        hasAttemptedStatement = false;
+        hasAwaitedSite = false;
+        savepoints.clear();
+        heldResults.clear();
+    }
+
+    void createSavepoint(String name) {
+        checkInBlock("SAVEPOINT");
+        if (savepoints.size() >= MAX_SAVEPOINT_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the transaction exceeds maxSavepointCount=" + MAX_SAVEPOINT_COUNT);
+        }
+        savepoints.add(new Savepoint(
+                name,
+                ++savepointSequence,
+                getTransaction().createSavepoint(),
+                context.settings.createCheckpoint(),
+                getTransaction().getConstraintModes()));
+    }
+
+    void releaseSavepoint(String name) {
+        checkInBlock("RELEASE SAVEPOINT");
+        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+    }
+
+    void rollbackToSavepoint(String name) {
+        checkInBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+        Savepoint savepoint = savepoints.getLast();
+        objects.closePortalsSince(savepoint.sequence());
+        context.settings.restore(savepoint.settings());
+        getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
+        getTransaction().restoreConstraintModes(savepoint.constraintModes());
+        state = State.IN_BLOCK;
+    }
+
+    private int findSavepointIndex(String name) {
+        for (int index = savepoints.size() - 1; index >= 0; index--) {
+            if (savepoints.get(index).name().equals(name)) {
+                return index;
+            }
+        }
+        throw new SqlException(
+                SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+    }
+
+    /** Forgets {@code currval} and releases the session's advisory locks. */
+    void resetConnection() {
+        connection.resetState();
+    }
+
+    void close() {
+        rollback();
+        objects.closeAllPortals();
+        connection.close();
+    }
+}

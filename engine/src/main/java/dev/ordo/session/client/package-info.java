@@ -1,8 +1,0 @@
-/**
- * One client's session: transaction blocks, prepared statements, portals, settings and COPY. {@link
- * dev.ordo.session.client.ClientSession} is the entry point. Nothing here starts a thread or touches a socket.
- */
-@NullMarked
-package dev.ordo.session.client;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,106 @@
+package dev.ordo.session.settings;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One session's settings. A change is undone with its transaction or savepoint; a local one also at the commit. */
+public final class SessionSettings {
+    /** The values at a savepoint. */
+    public record Checkpoint(SettingValues current, SettingValues session) {}
+
+    private SettingValues resetValues;
+    private SettingValues committedValues;
+
+    /** The values without the effects of SET LOCAL. */
+    private SettingValues sessionValues;
+
+    private SettingValues currentValues;
+
+    public SessionSettings(String userName) {
+        resetValues = SettingValues.DEFAULTS.with(Setting.SESSION_AUTHORIZATION, userName);
+        committedValues = resetValues;
+        sessionValues = resetValues;
+        currentValues = resetValues;
+    }
+
+    public SettingValues getValues() {
+        return currentValues;
+    }
+
+    /** Returns whether the transaction was declared read-only, or is so by the default at its start. */
+    public boolean isTransactionReadOnly() {
+        return currentValues.get(Setting.TRANSACTION_READ_ONLY).isEmpty()
+                ? committedValues.isOn(Setting.DEFAULT_TRANSACTION_READ_ONLY)
+                : currentValues.isOn(Setting.TRANSACTION_READ_ONLY);
+    }
+
+    /** Sets a built-in or application-defined setting; a null {@code value} resets it. */
+    public void set(String name, @Nullable String value, boolean isLocal) {
+        Setting setting = Setting.find(name);
+        if (setting != null) {
+            String canonicalValue = value == null ? resetValues.get(setting) : setting.parseValue(value);
+            update(values -> values.with(setting, canonicalValue), isLocal || setting == Setting.TRANSACTION_READ_ONLY);
+            return;
+        }
+        String customName = name.toLowerCase(Locale.ROOT);
+        if (!customName.contains(".") || customName.startsWith("ordo.")) {
+            throw createUnknownSettingError(name);
+        }
+        String customValue = value != null ? value : resetValues.findCustom(customName);
+        update(values -> values.withCustom(customName, customValue != null ? customValue : ""), isLocal);
+    }
+
+    /** Implements RESET ALL, which keeps the role and the transaction's mode. */
+    public void resetAll() {
+        update(
+                values -> resetValues
+                        .with(Setting.ROLE, values.get(Setting.ROLE))
+                        .with(Setting.TRANSACTION_READ_ONLY, values.get(Setting.TRANSACTION_READ_ONLY)),
+                false);
+    }
+
+    private void update(UnaryOperator<SettingValues> change, boolean isLocal) {
+        SettingValues changedValues = change.apply(currentValues);
+        if (!isLocal) {
+            sessionValues = sessionValues.equals(currentValues) ? changedValues : change.apply(sessionValues);
+        }
+        currentValues = changedValues;
+    }
+
+    /** Makes the values so far, which come from the start-up packet, those that RESET restores. */
+    public void completeStartup() {
+        endTransaction(true);
+        resetValues = currentValues;
+    }
+
+    public Checkpoint createCheckpoint() {
+        return new Checkpoint(currentValues, sessionValues);
+    }
+
+    public void restore(Checkpoint checkpoint) {
+        currentValues = checkpoint.current();
+        sessionValues = checkpoint.session();
+    }
+
+    public void endTransaction(boolean isCommit) {
+        committedValues = isCommit ? sessionValues : committedValues;
+        sessionValues = committedValues;
+        currentValues = committedValues;
+    }
+
+    /** Clears {@code ordo.request_id} between transactions, if it still is {@code requestId}. */
+    public void consumeRequestId(String requestId) {
+        if (currentValues.get(Setting.REQUEST_ID).equals(requestId)) {
+            sessionValues = sessionValues.with(Setting.REQUEST_ID, "");
+            endTransaction(true);
+        }
+    }
+
+    public static SqlException createUnknownSettingError(String name) {
+        return new SqlException(
+                SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
+    }
+}

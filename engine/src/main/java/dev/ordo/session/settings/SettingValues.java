@@ -1,0 +1,132 @@
+package dev.ordo.session.settings;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.transaction.ReadConsistency;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable value for every setting, with the parsed form of those that statements use. */
+public final class SettingValues {
+    public static final SettingValues DEFAULTS = new SettingValues(new EnumMap<>(Setting.class), Map.of(), null);
+
+    private static final int MAX_CUSTOM_SETTING_COUNT = 1000;
+
+    private final EnumMap<Setting, String> values;
+    private final Map<String, String> customValues;
+    private final SqlTimeZone timeZone;
+    private final IntervalStyle intervalStyle;
+    private final List<String> searchPath;
+    private final ReadConsistency readConsistency;
+    private final long minSeqno;
+    private final long statementTimeoutNanos;
+    private final long idleInTransactionTimeoutNanos;
+    private final long idleSessionTimeoutNanos;
+
+    /** Parses only the values that differ from those of {@code base}, so that the others keep their identity. */
+    private SettingValues(
+            EnumMap<Setting, String> values, Map<String, String> customValues, @Nullable SettingValues base) {
+        this.values = values;
+        this.customValues = customValues;
+        timeZone = derive(Setting.TIME_ZONE, SqlTimeZone::parse, base, SettingValues::getTimeZone);
+        searchPath = derive(Setting.SEARCH_PATH, SettingParsers::splitSearchPath, base, SettingValues::getSearchPath);
+        readConsistency = ReadConsistency.valueOf(get(Setting.READ_MODE).toUpperCase(Locale.ROOT));
+        intervalStyle = IntervalStyle.valueOf(get(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT));
+        minSeqno = Long.parseLong(get(Setting.MIN_SEQNO));
+        statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
+        idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
+        idleSessionTimeoutNanos = parseNanos(Setting.IDLE_SESSION_TIMEOUT);
+    }
+
+    private <T> T derive(
+            Setting setting,
+            Function<String, T> parser,
+            @Nullable SettingValues base,
+            Function<SettingValues, T> getter) {
+        return base != null && base.get(setting).equals(get(setting)) ? getter.apply(base) : parser.apply(get(setting));
+    }
+
+    private long parseNanos(Setting setting) {
+        return TimeUnit.MILLISECONDS.toNanos(SettingParsers.parseMillis(get(setting)));
+    }
+
+    /** Returns these values with the canonical {@code value} for {@code setting}. */
+    public SettingValues with(Setting setting, String value) {
+        if (value.equals(get(setting))) {
+            return this;
+        }
+        EnumMap<Setting, String> newValues = values.clone();
+        newValues.put(setting, value);
+        return new SettingValues(newValues, customValues, this);
+    }
+
+    /** Returns these values with an application-defined setting, whose {@code name} is in lower case. */
+    SettingValues withCustom(String name, String value) {
+        Map<String, String> newValues = new HashMap<>(customValues);
+        newValues.put(name, value);
+        if (newValues.size() > MAX_CUSTOM_SETTING_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the session exceeds maxCustomSettingCount=" + MAX_CUSTOM_SETTING_COUNT);
+        }
+        return new SettingValues(values, newValues, this);
+    }
+
+    public String get(Setting setting) {
+        String value = values.get(setting);
+        return value != null ? value : setting.getDefaultValue();
+    }
+
+    public boolean isOn(Setting setting) {
+        return get(setting).equals("on");
+    }
+
+    /** Returns the value of an application-defined setting, or null. */
+    public @Nullable String findCustom(String name) {
+        return customValues.get(name.toLowerCase(Locale.ROOT));
+    }
+
+    /** Returns whether {@code client_min_messages} lets a notice of {@code severity} through. */
+    public boolean allowsNotice(String severity) {
+        List<String> levels = SettingParsers.MESSAGE_LEVELS;
+        int level = levels.indexOf(severity.toLowerCase(Locale.ROOT));
+        return level < 0 || level >= levels.indexOf(get(Setting.CLIENT_MIN_MESSAGES));
+    }
+
+    public IntervalStyle getIntervalStyle() {
+        return intervalStyle;
+    }
+
+    public SqlTimeZone getTimeZone() {
+        return timeZone;
+    }
+
+    public List<String> getSearchPath() {
+        return searchPath;
+    }
+
+    public ReadConsistency getReadConsistency() {
+        return readConsistency;
+    }
+
+    public long getMinSeqno() {
+        return minSeqno;
+    }
+
+    public long getStatementTimeoutNanos() {
+        return statementTimeoutNanos;
+    }
+
+    /** Returns how long the session may wait for its client, or 0 for no limit. */
+    public long getIdleTimeoutNanos(boolean isInTransaction) {
+        return isInTransaction ? idleInTransactionTimeoutNanos : idleSessionTimeoutNanos;
+    }
+}

@@ -1,0 +1,33 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.CapturedValues;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An executed statement with all of its inputs. It is encoded only if its transaction is broadcast.
+ *
+ * @param capturedValues as in {@link dev.ordo.statemachine.Invocation}
+ */
+record CapturedStatement(
+        PreparedSql statement,
+        @Nullable Object[] parameters,
+        String roleName,
+        List<String> searchPath,
+        SqlTimeZone timeZone,
+        IntervalStyle intervalStyle,
+        long[] capturedValues,
+        QueryResult result,
+        boolean hasNotices) {
+    boolean hasSequenceValues() {
+        for (int index = 0; index < capturedValues.length; index += 2) {
+            if (CapturedValues.isSequenceTag(capturedValues[index])) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

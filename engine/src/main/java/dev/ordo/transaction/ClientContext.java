@@ -1,0 +1,54 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One client's session state, as its statements see it. It is called on the thread that runs the statement. */
+public interface ClientContext {
+    /** Returns the authenticated user, who owns the session's request ids. */
+    String getUserName();
+
+    /** Returns the role whose privileges apply. */
+    String getRoleName();
+
+    /** Throws if, in catalog, the session's user or role has been dropped or renamed, even if its name is in use again. */
+    default void checkRole(Catalog catalog) {}
+
+    /**
+     * Returns the name under which the client sees its own commits at every site: {@code ordo.client_id}, or else the
+     * user, {@code application_name} and source address. Return the same instance while it is unchanged.
+     */
+    String getClientIdentity();
+
+    /** Returns the schema names of {@code search_path}. Return the same instance while it is unchanged. */
+    List<String> getSearchPath();
+
+    SqlTimeZone getTimeZone();
+
+    IntervalStyle getIntervalStyle();
+
+    /** Returns the result of {@code pg_backend_pid()}. */
+    int getProcessId();
+
+    /** Returns the value of a setting, or null if there is no such setting. */
+    @Nullable
+    String findSetting(String name);
+
+    /** Implements {@code set_config}, and returns the new value. */
+    String changeSetting(String name, String value, boolean isLocal);
+
+    /** Returns the action that restores the settings to their present values. */
+    default Runnable saveSettings() {
+        return () -> {};
+    }
+
+    /** Sends a notice. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
+    void sendNotice(String severity, SqlException notice);
+
+    /** Throws if the statement is cancelled or has timed out. Called every few hundred rows, and during waits. */
+    void checkInterrupted();
+}

@@ -1,0 +1,158 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.StatementDefinition;
+import dev.ordo.statemachine.StatementDictionary;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a recorded transaction into the steps or chunks of its messages. Thread-safe. */
+final class CommitEncoder {
+    /** A statement enters the dictionary when this site has sent its text this often. */
+    private static final int DEFINE_USE_COUNT = 8;
+
+    private static final int MAX_COUNTED_DEFINITION_COUNT = 2048;
+
+    /** A statement with a larger text and parameters is certified but not replayed. */
+    private static final int MAX_INVOCATION_BYTES = 64 << 10;
+
+    /** The limit of all statements of a transaction together. */
+    private static final int MAX_TOTAL_INVOCATION_BYTES = 512 << 10;
+
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
+                    Read::key, Arrays::compareUnsigned)
+            .thenComparing(Read::kind)
+            .thenComparing((left, right) -> Arrays.compareUnsigned(left.end(), right.end()));
+
+    private final StatementDictionary dictionary;
+    private final Submitter submitter;
+    private final ConcurrentHashMap<StatementDefinition, Integer> inlineUseCounts = new ConcurrentHashMap<>();
+
+    CommitEncoder(StatementDictionary dictionary, Submitter submitter) {
+        this.dictionary = dictionary;
+        this.submitter = submitter;
+    }
+
+    /** Returns a step for each statement, with what replay needs. */
+    List<Step> createReplayableSteps(RecordingTransaction transaction) {
+        List<Read> reads = transaction.getReads();
+        List<RecordingTransaction.StepEnd> stepEnds = transaction.getSteps();
+        List<Step> steps = new ArrayList<>(stepEnds.size() + 1);
+        int readStart = 0;
+        int writeStart = 0;
+        int invocationBytes = 0;
+        for (RecordingTransaction.StepEnd end : stepEnds) {
+            boolean isReceived = steps.size() < transaction.getReceivedStepCount();
+            CapturedStatement captured = invocationBytes < MAX_TOTAL_INVOCATION_BYTES ? end.statement() : null;
+            Invocation invocation =
+                    captured == null ? null : createInvocation(captured, isReceived, end.hasUnrecordedReads());
+            invocationBytes += invocation == null ? 0 : invocation.getByteCount();
+            steps.add(new Step(
+                    invocation,
+                    dropRepeatedReads(reads.subList(readStart, end.readEnd())),
+                    transaction.getWrites(writeStart, end.writeEnd())));
+            readStart = end.readEnd();
+            writeStart = end.writeEnd();
+        }
+        return steps;
+    }
+
+    /** Returns the whole transaction as one step for plain certification, with reads and writes in key order. */
+    static Step createPlainStep(RecordingTransaction transaction) {
+        List<Read> reads = new ArrayList<>(transaction.getReads());
+        reads.removeIf(read -> read.kind() == Read.Kind.OWN_WRITE || read.kind() == Read.Kind.OWN_PRESENT);
+        reads.sort(READ_ORDER);
+        return new Step(null, dropRepeatedReads(reads), transaction.getNetWrites());
+    }
+
+    /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */
+    static List<byte[]> encodeChunks(Step whole) {
+        List<byte[]> chunks = new ArrayList<>();
+        addChunks(whole.reads(), Read::getByteCount, reads -> new Step(null, reads, List.of()), chunks);
+        addChunks(whole.writes(), Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
+        return chunks;
+    }
+
+    private static <T> void addChunks(
+            List<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<byte[]> chunks) {
+        int start = 0;
+        long byteCount = 0;
+        for (int index = 0; index < elements.size(); index++) {
+            byteCount += sizer.applyAsInt(elements.get(index)) + 2L;
+            if (byteCount >= CHUNK_BYTES || index == elements.size() - 1) {
+                chunks.add(stepFactory.apply(elements.subList(start, index + 1)).encode());
+                start = index + 1;
+                byteCount = 0;
+            }
+        }
+    }
+
+    /** Drops each read that equals the one before it. */
+    private static List<Read> dropRepeatedReads(List<Read> reads) {
+        List<Read> distinct = new ArrayList<>(reads.size());
+        for (Read read : reads) {
+            if (distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0) {
+                distinct.add(read);
+            }
+        }
+        return distinct;
+    }
+
+    private @Nullable Invocation createInvocation(
+            CapturedStatement captured, boolean isReceived, boolean hasUnrecordedReads) {
+        if (isReceived && captured.hasNotices()) {
+            return null; // The digest does not cover what the notices have shown.
+        }
+        PreparedSql statement = captured.statement();
+        StatementDefinition definition = StatementDefinition.create(
+                statement, captured.roleName(), captured.searchPath(), captured.timeZone(), captured.intervalStyle());
+        if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
+            return null;
+        }
+        byte[] parameters = Invocation.encodeParameters(statement, captured.parameters());
+        if (parameters.length > MAX_INVOCATION_BYTES) {
+            return null;
+        }
+        long definitionId = dictionary.findId(definition);
+        if (definitionId == 0) {
+            countInlineUse(definition);
+        }
+        BufferedResult result = captured.result().getBuffered();
+        return new Invocation(
+                definitionId,
+                definitionId == 0 ? definition : null,
+                parameters,
+                captured.capturedValues(),
+                isReceived ? Invocation.computeResultDigest(statement, result) : null,
+                isReceived && !result.rows().isEmpty(),
+                hasUnrecordedReads);
+    }
+
+    private void countInlineUse(StatementDefinition definition) {
+        if (definition.getByteCount() > StatementDictionary.MAX_DEFINITION_BYTES) {
+            return;
+        }
+        if (inlineUseCounts.size() >= MAX_COUNTED_DEFINITION_COUNT) {
+            inlineUseCounts.clear();
+        }
+        if (inlineUseCounts.merge(definition, 1, Integer::sum) == DEFINE_USE_COUNT) {
+            Futures.whenDone(submitter.submit(new Message.Define(definition)), _ -> inlineUseCounts.remove(definition));
+        }
+    }
+}

@@ -1,0 +1,289 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.coordinator.contention.EarlyAbort;
+import dev.ordo.sql.engine.KeyDescription;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.Step;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an update transaction from its COMMIT to the answer: early abort, admission, submission, outcome. */
+final class Committer {
+    /** From the client's request to its last possible answer. Waits before the submission end earlier by a timeout. */
+    private static final long ANSWER_TIMEOUT_NANOS = Submitter.DEFAULT_TIMEOUT_NANOS + Submitter.MIN_TIMEOUT_NANOS;
+
+    /** Applying a large transaction takes time, so its timeout grows by this much for each chunk. */
+    private static final long TIMEOUT_NANOS_PER_CHUNK = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long DISCARD_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SiteServices site;
+    private final CommitEncoder encoder;
+
+    Committer(SiteServices site) {
+        this.site = site;
+        this.encoder = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter);
+    }
+
+    /** Starts the commit and takes over the transaction's resources, unless it throws {@link SqlException}. */
+    CompletableFuture<Long> commit(
+            RecordingTransaction transaction,
+            long transactionTimestamp,
+            byte @Nullable [] requestKey,
+            Connection connection,
+            ReadGate gate) {
+        CompletableFuture<Void> leaseWait =
+                site.lease.awaitUsable(false, gate.getAnswerStartNanos() + Submitter.DEFAULT_TIMEOUT_NANOS);
+        if (leaseWait.isDone() && !site.lease.isCurrent()) {
+            throw gate.createRefusal(true);
+        }
+        List<Step> steps = List.of();
+        List<byte[]> chunks = List.of();
+        if (transaction.isLarge()) {
+            chunks = CommitEncoder.encodeChunks(CommitEncoder.createPlainStep(transaction));
+            transaction.discardReadsAndWrites();
+        } else if (transaction.isReplayable() && site.stateMachine.isReplayEnabled()) {
+            steps = encoder.createReplayableSteps(transaction);
+        } else {
+            steps = List.of(CommitEncoder.createPlainStep(transaction));
+        }
+        long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
+        Message.Commit message = new Message.Commit(
+                transaction.getSnapshotSeqno(), transactionTimestamp, requestKey, steps, chunkGroupId, chunks.size());
+        PendingCommit pending = new PendingCommit(transaction, connection, gate, message, chunks);
+        if (pending.hasPendingWrites) {
+            Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
+            if (conflict != null) {
+                pending.abortEarly(conflict);
+                return pending.future;
+            }
+        }
+        // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
+        site.admission.admitCommit(chunks.isEmpty());
+        if (pending.hasPendingWrites) {
+            site.earlyAbort.addPendingWrites(message, pending);
+        }
+        transaction.releaseSnapshot();
+        if (leaseWait.isDone()) {
+            pending.send();
+        } else {
+            Futures.whenDone(leaseWait, _ -> pending.sendIfCurrent());
+        }
+        return pending.future;
+    }
+
+    /** A transaction between its admission and its answer. */
+    private final class PendingCommit {
+        final CompletableFuture<Long> future = new CompletableFuture<>();
+        final RecordingTransaction transaction;
+        final Attachments.LocalClient client;
+        final String roleName;
+        final ReadGate gate;
+        final Message.Commit message;
+        final List<byte[]> chunks;
+        final boolean hasPendingWrites;
+        long deadlineNanos;
+        long submitNanos;
+
+        PendingCommit(
+                RecordingTransaction transaction,
+                Connection connection,
+                ReadGate gate,
+                Message.Commit message,
+                List<byte[]> chunks) {
+            this.chunks = chunks;
+            this.transaction = transaction;
+            this.client = connection.getLocalClient();
+            this.roleName = connection.client.getRoleName();
+            this.gate = gate;
+            this.message = message;
+            this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
+            this.deadlineNanos = gate.getAnswerStartNanos() + ANSWER_TIMEOUT_NANOS;
+        }
+
+        void abortEarly(Outcome.Conflict conflict) {
+            SqlException error = createConflictError(conflict);
+            site.counters.earlyAborts.increment();
+            site.hotRows.countEarlyAbort(conflict.key());
+            site.turns.handleLocalAbort(conflict.key());
+            transaction.releaseSnapshot();
+            transaction.releaseResources();
+            long delayNanos = Math.min(
+                    site.turns.reserveAnswerDelayNanos(conflict.key()), deadlineNanos - site.scheduler.getNanoTime());
+            if (delayNanos > 0) {
+                site.scheduler.schedule(() -> future.completeExceptionally(error), delayNanos);
+            } else {
+                future.completeExceptionally(error);
+            }
+        }
+
+        void sendIfCurrent() {
+            if (site.lease.isCurrent()) {
+                send();
+            } else {
+                abandon(gate.createRefusal(true));
+            }
+        }
+
+        void send() {
+            if (!chunks.isEmpty()) {
+                sendChunks();
+                return;
+            }
+            submitNanos = site.scheduler.getNanoTime();
+            long timeoutNanos = Math.max(Submitter.MIN_TIMEOUT_NANOS, deadlineNanos - submitNanos);
+            Futures.whenDone(submitCommit(timeoutNanos), this::handleDelivery);
+        }
+
+        private CompletableFuture<Submitter.Delivery> submitCommit(long timeoutNanos) {
+            CompletableFuture<Submitter.Delivery> delivery =
+                    site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos);
+            // A client that attaches elsewhere after this point waits for that site's periodic report instead.
+            if (site.attachments.isAttachedElsewhere(client)
+                    && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION) {
+                site.submitter.send(new Message.RequestProgress());
+            }
+            return delivery;
+        }
+
+        private void sendChunks() {
+            long groupId = message.chunkGroupId();
+            long timeoutNanos = Submitter.DEFAULT_TIMEOUT_NANOS + chunks.size() * TIMEOUT_NANOS_PER_CHUNK;
+            ChunkSender sender = new ChunkSender(site, groupId, chunks, isSent -> {
+                if (!isSent) {
+                    discardChunks(groupId);
+                    abandon(site.lease.isCurrent() ? createDroppedError() : gate.createRefusal(true));
+                    return;
+                }
+                deadlineNanos = site.scheduler.getNanoTime() + timeoutNanos;
+                Futures.whenDone(submitCommit(timeoutNanos), delivery -> {
+                    if (!(delivery instanceof Submitter.Applied)) {
+                        discardChunks(groupId);
+                    }
+                    handleDelivery(delivery);
+                });
+            });
+            sender.start();
+        }
+
+        private void handleDelivery(Submitter.Delivery delivery) {
+            switch (delivery) {
+                case Submitter.Applied applied -> {
+                    if (!chunks.isEmpty()) {
+                        site.admission.handleAbandonedCommit();
+                    } else {
+                        site.admission.handleAppliedCommit(site.scheduler.getNanoTime() - submitNanos);
+                    }
+                    releaseResources();
+                    handleOutcome(applied.seqno(), applied.outcome());
+                }
+                case Submitter.Dropped _ -> abandon(createDroppedError());
+                case Submitter.TimedOut _ -> {
+                    if (site.cluster.hasMajority()) {
+                        site.admission.handleCongestionTimeout(site.scheduler.getNanoTime());
+                    }
+                    abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
+                }
+            }
+        }
+
+        private void handleOutcome(long seqno, Outcome outcome) {
+            if (outcome instanceof Outcome.Conflict conflict) {
+                if (hasPendingWrites) {
+                    site.turns.handleLocalAbort(conflict.key());
+                }
+                future.completeExceptionally(createConflictError(conflict));
+                return;
+            }
+            SqlException error = outcome instanceof Outcome.Failed failed ? failed.error() : null;
+            // A duplicate's error tells the client that its request has committed, so it waits like a commit.
+            if (error != null && error.state() != SqlState.DUPLICATE_REQUEST) {
+                future.completeExceptionally(error);
+                return;
+            }
+            if (outcome instanceof Outcome.Replayed replayed) {
+                replaceHeldResults(replayed.results());
+            }
+            site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
+                if (!isVisible) {
+                    future.completeExceptionally(
+                            createUnknownOutcomeError("cannot confirm it in time at another site of this client"));
+                } else if (error != null) {
+                    future.completeExceptionally(error);
+                } else {
+                    future.complete(seqno);
+                }
+            });
+        }
+
+        private void replaceHeldResults(List<@Nullable BufferedResult> results) {
+            for (int index = transaction.getReceivedStepCount(); index < results.size(); index++) {
+                BufferedResult result = results.get(index);
+                CapturedStatement statement = transaction.getSteps().get(index).statement();
+                if (result != null && statement != null) {
+                    statement.result().setReplayed(result);
+                }
+            }
+        }
+
+        private void abandon(SqlException error) {
+            site.admission.handleAbandonedCommit();
+            releaseResources();
+            future.completeExceptionally(error);
+        }
+
+        private void releaseResources() {
+            transaction.releaseResources();
+            if (hasPendingWrites) {
+                site.earlyAbort.removePendingWrites(message, this);
+            }
+        }
+
+        SqlException createConflictError(Outcome.Conflict conflict) {
+            KeyDescription key = site.describeKey(conflict.key());
+            return new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to a concurrent update of " + key.tableName()
+                                    + (site.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
+                    .withDetail("The transaction is aborted because " + conflict.reason() + ".")
+                    .withHint("Retry the transaction.")
+                    .withTable(key.tableName());
+        }
+
+        private SqlException createUnknownOutcomeError(String reason) {
+            site.counters.unknownOutcomes.increment();
+            return new SqlException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the outcome of the transaction is unknown: site %d %s"
+                                    .formatted(site.config.siteId(), reason))
+                    .withHint(
+                            message.requestKey() != null
+                                    ? "Call ordo_resolve_request with its request id at another site."
+                                    : "Check its effect at another site. Set ordo.request_id to make that easy.");
+        }
+    }
+
+    private void discardChunks(long groupId) {
+        Futures.whenDone(site.submitter.submit(new Message.DiscardChunks(groupId)), delivery -> {
+            if (!(delivery instanceof Submitter.Applied) && !site.lease.isRevoked()) {
+                site.scheduler.schedule(() -> discardChunks(groupId), DISCARD_RETRY_NANOS);
+            }
+        });
+    }
+
+    private static SqlException createDroppedError() {
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "transaction aborted: its submission did not reach the order")
+                .withHint("Retry the transaction.");
+    }
+}

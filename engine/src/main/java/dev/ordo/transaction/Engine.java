@@ -1,0 +1,322 @@
+package dev.ordo.transaction;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Counters;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.contention.EarlyAbort;
+import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One site's database engine: client transactions on one side, the total order on the other.
+ *
+ * <p>The caller supplies the threads. One calls {@link #decodeEntry} and {@link #discardEntry} in the order of
+ * optimistic delivery. One calls {@link #applyEntry} and {@link #publish} in the order of uniform delivery; an exception
+ * from them must halt the site. The {@link Scheduler} batches submissions and answers clients. The other methods are
+ * thread-safe.
+ */
+public final class Engine implements AutoCloseable {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** An apply thread that lags by less has time to answer the clients itself. */
+    private static final long IDLE_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private final SiteServices site;
+
+    /** Used by the apply thread only. */
+    private List<DecodedEntry> unpublishedEntries = new ArrayList<>();
+
+    private volatile @Nullable CommandListener commandListener;
+    private volatile boolean isClosed;
+
+    /**
+     * Creates an engine that resumes after the store's published seqno. On an empty store it refuses all clients.
+     *
+     * @param random the source of {@code random()} and {@code gen_random_uuid()}; it must differ between runs
+     * @param extraFunctions SQL functions to add, which must be the same at every site
+     */
+    public Engine(
+            EngineConfig config,
+            Store store,
+            Cluster cluster,
+            Scheduler scheduler,
+            RandomGenerator random,
+            List<SiteFunction> extraFunctions) {
+        site = new SiteServices(config, store, cluster, scheduler, random, extraFunctions);
+    }
+
+    /** Publishes the state of a new cluster at seqno 1 of an empty store. All founding sites use equal arguments. */
+    public static void createFoundingState(Store store, Configuration configuration, String passwordVerifier) {
+        StateMachine.createFoundingState(store, configuration, passwordVerifier);
+    }
+
+    /** Makes the data of store, such as a restored backup, the start of a new cluster at the next seqno. */
+    public static void refoundState(Store store, Configuration configuration) {
+        StateMachine.refoundState(store, configuration);
+    }
+
+    /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
+    public static @Nullable OrderState readOrderState(StoreReader state) {
+        return StateMachine.readOrderState(state);
+    }
+
+    /** Starts the timers. The site serves once its first lease message has been applied. */
+    public void start() {
+        site.scheduler.schedule(this::tick, 0);
+    }
+
+    /** Stops serving. The scheduler must run once more, to answer pending commits with 40003. */
+    @Override
+    public void close() {
+        site.lease.revoke();
+        site.scheduler.schedule(
+                () -> {
+                    isClosed = true;
+                    site.submitter.close();
+                    site.seqnoWaiters.close();
+                },
+                0);
+    }
+
+    public Connection openConnection(ClientContext client) {
+        return new Connection(site, client);
+    }
+
+    /** Returns whether the site holds a lease, and so serves reads and accepts updates. */
+    public boolean isCurrent() {
+        return site.lease.isCurrent();
+    }
+
+    public long getAppliedSeqno() {
+        return site.store.getPublishedSeqno();
+    }
+
+    public SqlEngine getSqlEngine() {
+        return site.sqlEngine;
+    }
+
+    /** Returns the highest version that all sites implement. */
+    public int getClusterVersion() {
+        return site.stateMachine.getClusterVersion();
+    }
+
+    /** Returns the latest catalog, even at a cut-off site. After a change of the catalog it may read the disk. */
+    public Catalog getCatalog() {
+        return site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+    }
+
+    public EngineStatistics getStatistics() {
+        Counters counters = site.counters;
+        return new EngineStatistics(
+                isCurrent(),
+                getAppliedSeqno(),
+                counters.certified.sum(),
+                counters.replayed.sum(),
+                counters.aborted.sum(),
+                counters.earlyAborts.sum(),
+                counters.overloadRefusals.sum(),
+                counters.cutOffRefusals.sum(),
+                counters.unknownOutcomes.sum(),
+                counters.attachmentWaits.sum(),
+                counters.attachmentWaitNanos.sum(),
+                site.admission.getInFlightCount());
+    }
+
+    /** Returns the first rowCount rows of {@code ordo_hot_rows}. It may read the disk. */
+    public List<HotRow> getHotRows(int rowCount) {
+        return SiteRelations.describeHotRows(site, rowCount);
+    }
+
+    /** Sends command to the {@link CommandListener} of every site. Yields its seqno, or fails with 57P03. */
+    public CompletableFuture<Long> submitCommand(byte[] command) {
+        return site.submitter.submit(new Message.Command(command)).thenApply(delivery -> {
+            Futures.getOutcome(delivery);
+            return ((Submitter.Applied) delivery).seqno();
+        });
+    }
+
+    public void setCommandListener(CommandListener listener) {
+        commandListener = listener;
+    }
+
+    /** Handles what another site gave to {@link Cluster#sendToPeer}. */
+    public void handlePeerMessage(int sourceSiteId, byte[] message) {
+        site.scheduler.schedule(
+                () -> {
+                    long nowNanos = site.scheduler.getNanoTime();
+                    site.progress.handleReport(sourceSiteId, message, nowNanos);
+                    site.attachments.releaseWaiters(sourceSiteId, nowNanos);
+                },
+                0);
+    }
+
+    /** Decodes an optimistically delivered entry. Pass the result to {@link #applyEntry} or {@link #discardEntry}. */
+    public DecodedEntry decodeEntry(Entry entry) {
+        DecodedEntry decoded = new DecodedEntry(entry);
+        if (isRemote(decoded)) {
+            for (Message.Commit commit : decoded.getExposingCommits()) {
+                site.claims.addRemoteClaims(decoded.getOriginSiteId(), commit, decoded);
+                if (site.config.isEarlyAbortEnabled()) {
+                    site.earlyAbort.addPendingWrites(commit, decoded);
+                }
+            }
+        }
+        return decoded;
+    }
+
+    /** Forgets an entry whose optimistic delivery was withdrawn. */
+    public void discardEntry(DecodedEntry entry) {
+        if (isRemote(entry)) {
+            for (Message.Commit commit : entry.getExposingCommits()) {
+                site.claims.removeRemoteClaims(commit, entry);
+                if (site.config.isEarlyAbortEnabled()) {
+                    site.earlyAbort.removePendingWrites(commit, entry);
+                }
+            }
+        }
+    }
+
+    /** Returns whether {@link #prefetch} is worth a task. It never blocks. */
+    public boolean needsPrefetch(DecodedEntry entry) {
+        return site.stateMachine.needsPrefetch(entry);
+    }
+
+    /** Loads the rows that applying entry will read. It is optional, may read the disk, and runs on any thread. */
+    public void prefetch(DecodedEntry entry) {
+        site.stateMachine.prefetch(entry);
+    }
+
+    /** Applies the next uniformly delivered entry. */
+    public void applyEntry(DecodedEntry entry) {
+        site.stateMachine.apply(entry);
+        unpublishedEntries.add(entry);
+        for (Message message : entry.getMessages()) {
+            CommandListener listener = message instanceof Message.Command ? commandListener : null;
+            if (listener != null) {
+                site.stateMachine.publish();
+                try (Snapshot snapshot = site.store.acquireSnapshot()) {
+                    listener.handleCommand(entry.getOriginSiteId(), ((Message.Command) message).command(), snapshot);
+                }
+            }
+        }
+    }
+
+    /**
+     * Shows the applied entries to readers, and answers their clients.
+     *
+     * @param queueDelayNanos how long the last of them waited between its uniform delivery and its application
+     */
+    public void publish(long queueDelayNanos) {
+        if (unpublishedEntries.isEmpty()) {
+            return;
+        }
+        site.stateMachine.publish();
+        List<DecodedEntry> entries = unpublishedEntries;
+        unpublishedEntries = new ArrayList<>();
+        site.scheduler.dispatch(() -> handlePublished(entries, queueDelayNanos), queueDelayNanos < IDLE_APPLY_NANOS);
+    }
+
+    private boolean isRemote(DecodedEntry entry) {
+        return entry.getOriginSiteId() != site.config.siteId();
+    }
+
+    private void handlePublished(List<DecodedEntry> entries, long queueDelayNanos) {
+        long nowNanos = site.scheduler.getNanoTime();
+        long originSites = 0;
+        boolean reportsEveryEntry = site.stateMachine.getClusterVersion() < Message.RequestProgress.MIN_CLUSTER_VERSION;
+        for (DecodedEntry entry : entries) {
+            List<Message> messages = entry.getMessages();
+            for (int index = 0; index < messages.size(); index++) {
+                handlePublishedMessage(entry, messages.get(index), entry.getOutcome(index), nowNanos);
+                if (reportsEveryEntry || messages.get(index) instanceof Message.RequestProgress) {
+                    originSites |= 1L << entry.getOriginSiteId();
+                }
+            }
+            if (isRemote(entry)) {
+                discardEntry(entry);
+            } else {
+                site.submitter.handlePublished(entry);
+            }
+        }
+        site.attachments.reportProgress(originSites);
+        site.admission.handleApplyDelay(queueDelayNanos);
+        site.seqnoWaiters.releaseWaiters(nowNanos);
+    }
+
+    private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
+        int originSiteId = entry.getOriginSiteId();
+        if (message instanceof Message.Commit commit) {
+            countOutcome(outcome);
+            if (!site.turns.isIdle() && outcome.isCommitted() && EarlyAbort.hasExposedRows(commit)) {
+                EarlyAbort.findExposedWrites(commit)
+                        .forEach(write -> site.turns.handleWrite(write.key(), originSiteId, nowNanos));
+            }
+        } else if (message instanceof Message.RequestTurn request) {
+            site.turns.handleRequest(request.key(), originSiteId, nowNanos);
+        } else if (message instanceof Message.Lease lease) {
+            site.attachments.handleLease(originSiteId, lease, nowNanos);
+            if (site.digests.checkLease(entry, lease) && !site.lease.isRevoked()) {
+                site.lease.revoke();
+                site.submitter.close();
+                site.cluster.reportDivergence(lease.digestSeqno());
+            }
+        } else if (message instanceof Message.Attach attach) {
+            site.attachments.handleAttach(attach.clientIdentity(), originSiteId, entry.getSeqno());
+        } else if (message instanceof Message.Detach detach && ((Outcome.Answer) outcome).value()) {
+            site.attachments.handleDetach(detach.clientIdentity(), originSiteId);
+        }
+    }
+
+    private void countOutcome(Outcome outcome) {
+        if (outcome instanceof Outcome.Applied) {
+            site.counters.certified.increment();
+        } else if (outcome instanceof Outcome.Replayed replayed) {
+            site.counters.replayed.increment();
+            site.hotRows.countReplay(replayed.conflictKey());
+            site.claims.handleConflict(replayed.conflictKey());
+        } else {
+            site.counters.aborted.increment();
+            if (outcome instanceof Outcome.Conflict conflict) {
+                site.hotRows.countAbort(conflict.key());
+                site.claims.handleConflict(conflict.key());
+            }
+        }
+    }
+
+    private void tick() {
+        if (isClosed) {
+            return;
+        }
+        site.scheduler.schedule(this::tick, TICK_NANOS);
+        long nowNanos = site.scheduler.getNanoTime();
+        site.submitter.expireSubmissions(nowNanos);
+        site.lease.tick(nowNanos);
+        site.progress.tick(nowNanos);
+        site.attachments.tick(nowNanos);
+        site.admission.tick(site.lease.isUsable(), nowNanos);
+        site.claims.tick(nowNanos);
+        site.turns.tick(nowNanos);
+        site.schemaChanges.tick(nowNanos);
+        site.seqnoWaiters.releaseWaiters(nowNanos);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the heap that all open transactions take together: their read and write sets, sorts and hash tables. */
+final class MemoryBudget {
+    private final long limitBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    boolean tryReserve(long byteCount) {
+        if (reservedBytes.addAndGet(byteCount) <= limitBytes) {
+            return true;
+        }
+        release(byteCount);
+        return false;
+    }
+
+    void release(long byteCount) {
+        if (byteCount != 0) {
+            reservedBytes.addAndGet(-byteCount);
+        }
+    }
+
+    SqlException createExhaustedError() {
+        return new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the open transactions of this site exceed limitBytes=" + limitBytes)
+                .withHint(
+                        "Run fewer large transactions and queries at once, split them, or give the site a larger heap.");
+    }
+}

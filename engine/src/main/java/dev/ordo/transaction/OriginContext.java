@@ -1,0 +1,401 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.Replayer;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies the nondeterministic inputs of a transaction's first execution, and captures them for replay. */
+final class OriginContext implements ExecutionContext {
+    /** The budget of a statement on an event loop: about a millisecond. */
+    private static final int MAX_NON_BLOCKING_ROW_COUNT = 2000;
+
+    private static final int INTERRUPT_CHECK_ROW_COUNT = 256;
+    private static final int MAX_HELD_NOTICE_COUNT = 64;
+    private static final long[] NO_VALUES = {};
+
+    /** A running statement's notices stay in the output buffer, so those beyond this size are dropped. */
+    private static final long MAX_NOTICE_BYTES = 4 << 20;
+
+    private static final int NOTICE_OVERHEAD_BYTES = 64;
+
+    /** Replay delays all commits at every site, so it is not offered once a transaction has executed for this long. */
+    private static final long MAX_REPLAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record Notice(String severity, SqlException notice) {}
+
+    private final Connection connection;
+    private final ClientContext client;
+    private final long transactionTimestamp;
+    private @Nullable DeferredConstraints deferredConstraints;
+    private DeferredConstraints.Modes modesBeforeStatement = DeferredConstraints.Modes.INITIAL;
+
+    /** By tag: sequence values drawn by an attempt that would have blocked, which its repetition uses first. */
+    private @Nullable Map<Long, ArrayDeque<Long>> unusedSequenceValues;
+
+    /** The total duration of the captured statements. */
+    private long executionNanos;
+
+    // The state of the current statement.
+    private long statementStartNanos;
+    private long noticeByteCount;
+    private @Nullable KeyValueTransaction transaction;
+    private boolean isNonBlocking;
+    private boolean isReplayable;
+    private long statementTimestamp;
+    private long chargedRowCount;
+    private long reservedByteCount;
+
+    private long[] capturedValues = NO_VALUES;
+    private int capturedLength;
+    private @Nullable SqlException staleWarning;
+
+    /** Held back while the statement may still be repeated. */
+    private @Nullable List<Notice> heldNotices;
+
+    OriginContext(Connection connection) {
+        this.connection = connection;
+        this.client = connection.client;
+        this.transactionTimestamp = readClock();
+    }
+
+    Connection getConnection() {
+        return connection;
+    }
+
+    void beginStatement(KeyValueTransaction statementTransaction, ReadMode mode) {
+        transaction = statementTransaction;
+        isNonBlocking = mode == ReadMode.NON_BLOCKING;
+        // Replay checks constraints in their initial modes.
+        isReplayable = deferredConstraints == null || !deferredConstraints.hasChangedModes();
+        modesBeforeStatement = getConstraintModes();
+        statementStartNanos = connection.site.scheduler.getNanoTime();
+        noticeByteCount = 0;
+        statementTimestamp = 0;
+        chargedRowCount = 0;
+
+        capturedLength = 0;
+    }
+
+    /** Returns the memory reserved since the last call. The caller releases it. */
+    long takeReservedByteCount() {
+        long byteCount = reservedByteCount;
+        reservedByteCount = 0;
+        return byteCount;
+    }
+
+    /** Lets a streaming result continue on a worker. */
+    void allowBlocking() {
+        isNonBlocking = false;
+        noticeByteCount = 0;
+    }
+
+    /** Marks the next statement's result as stale. */
+    void setStaleWarning(SqlException warning) {
+        staleWarning = warning;
+    }
+
+    /** Sends the notices of a statement that has completed or failed. */
+    void endStatement() {
+        if (staleWarning != null) {
+            client.sendNotice("WARNING", staleWarning);
+            staleWarning = null;
+        }
+        if (heldNotices != null) {
+            heldNotices.forEach(held -> client.sendNotice(held.severity(), held.notice()));
+            heldNotices = null;
+        }
+    }
+
+    /** Forgets an attempt that would have blocked. */
+    void undoStatement() {
+        restoreConstraintModes(modesBeforeStatement);
+        staleWarning = null;
+        heldNotices = null;
+        for (int index = capturedLength - 2; index >= 0; index -= 2) {
+            if (CapturedValues.isSequenceTag(capturedValues[index])) {
+                unusedSequenceValues = unusedSequenceValues != null ? unusedSequenceValues : new HashMap<>();
+                unusedSequenceValues
+                        .computeIfAbsent(capturedValues[index], _ -> new ArrayDeque<>())
+                        .addFirst(capturedValues[index + 1]);
+            }
+        }
+    }
+
+    /** Returns the inputs of the statement that has just completed, or null if it cannot be replayed. */
+    @Nullable
+    CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
+        unusedSequenceValues = null;
+        executionNanos += connection.site.scheduler.getNanoTime() - statementStartNanos;
+        if (!isReplayable
+                || executionNanos > MAX_REPLAYED_NANOS
+                || chargedRowCount > Replayer.MAX_ROW_COUNT
+                || mayHoldPassword(statement)) {
+            return null;
+        }
+        long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
+        return new CapturedStatement(
+                statement,
+                parameters,
+                getRoleName(),
+                getSearchPath(),
+                getTimeZone(),
+                getIntervalStyle(),
+                values,
+                result,
+                noticeByteCount > 0);
+    }
+
+    /** A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either. */
+    private static boolean mayHoldPassword(PreparedSql statement) {
+        return (statement.isDdl() || statement.getStatement() instanceof Statement.Do)
+                && statement.getText().toLowerCase(Locale.ROOT).contains("password");
+    }
+
+    boolean hasDeferredChecks() {
+        return deferredConstraints != null && !deferredConstraints.isEmpty();
+    }
+
+    DeferredConstraints.Modes getConstraintModes() {
+        return deferredConstraints == null ? DeferredConstraints.Modes.INITIAL : deferredConstraints.getModes();
+    }
+
+    void restoreConstraintModes(DeferredConstraints.Modes modes) {
+        if (deferredConstraints != null) {
+            deferredConstraints.restoreModes(modes);
+        }
+    }
+
+    /** Throws {@link WouldBlockException} on an event loop. */
+    void requireWorker() {
+        if (isNonBlocking) {
+            throw WouldBlockException.INSTANCE;
+        }
+    }
+
+    private long capture(long tag, long value) {
+        if (capturedLength >= 2 * Replayer.MAX_ROW_COUNT) {
+            isReplayable = false;
+            return value;
+        }
+        if (capturedLength == capturedValues.length) {
+            capturedValues = Arrays.copyOf(capturedValues, Math.max(8, 2 * capturedLength));
+        }
+        capturedValues[capturedLength++] = tag;
+        capturedValues[capturedLength++] = value;
+        return value;
+    }
+
+    private long readClock() {
+        return DateTimes.fromUnixMicros(connection.site.scheduler.getWallClockMicros());
+    }
+
+    @Override
+    public String getRoleName() {
+        return client.getRoleName();
+    }
+
+    @Override
+    public void checkRole(Catalog catalog) {
+        client.checkRole(catalog);
+    }
+
+    @Override
+    public List<String> getSearchPath() {
+        return client.getSearchPath();
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return client.getIntervalStyle();
+    }
+
+    @Override
+    public SqlTimeZone getTimeZone() {
+        return client.getTimeZone();
+    }
+
+    @Override
+    public long getTransactionTimestamp() {
+        return transactionTimestamp;
+    }
+
+    @Override
+    public long getStatementTimestamp() {
+        if (statementTimestamp == 0) {
+            statementTimestamp = capture(CapturedValues.STATEMENT_TIMESTAMP, readClock());
+        }
+        return statementTimestamp;
+    }
+
+    @Override
+    public long getClockTimestamp() {
+        return capture(CapturedValues.CLOCK_TIMESTAMP, readClock());
+    }
+
+    @Override
+    public long nextRandomLong() {
+        return capture(CapturedValues.RANDOM_BITS, connection.site.nextRandomLong());
+    }
+
+    @Override
+    public long nextRowId() {
+        return capture(CapturedValues.ROW_ID, connection.site.rowIds.nextId());
+    }
+
+    @Override
+    public long nextSequenceValue(Sequence sequence) {
+        if (!(transaction instanceof RecordingTransaction recording) || recording.isWriteForbidden()) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute nextval() in a read-only transaction");
+        }
+        long value;
+        if (recording.hasStructuralWrites() && !isInSnapshot(sequence, recording)) {
+            value = SequenceStore.reserve(recording, sequence, 1).firstValue();
+        } else {
+            long tag = CapturedValues.getSequenceTag(sequence);
+            ArrayDeque<Long> unused = unusedSequenceValues == null ? null : unusedSequenceValues.get(tag);
+            value = capture(
+                    tag,
+                    unused != null && !unused.isEmpty()
+                            ? unused.removeFirst()
+                            : connection.site.sequences.nextValue(sequence, recording.getReadMode()));
+        }
+        connection.currentSequenceValues.put(sequence.oid(), value);
+        connection.lastSequenceValue = value;
+        return value;
+    }
+
+    /** Returns false for a sequence that this transaction has created or reset, whose counter only it can see. */
+    private boolean isInSnapshot(Sequence sequence, RecordingTransaction recording) {
+        BufferedTransaction committed = new BufferedTransaction(recording.getSnapshot(), recording.getReadMode());
+        return connection.site.catalogStore.load(committed).findObject(sequence.oid()) instanceof Sequence stored
+                && stored.generation() == sequence.generation();
+    }
+
+    @Override
+    public long getCurrentSequenceValue(@Nullable Sequence sequence) {
+        requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
+        isReplayable = false;
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.fixSequenceValues();
+        }
+        Long value =
+                sequence == null ? connection.lastSequenceValue : connection.currentSequenceValues.get(sequence.oid());
+        if (value == null) {
+            String subject = sequence == null ? "lastval" : "currval of sequence \"" + sequence.name() + "\"";
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, subject + " is not yet defined in this session");
+        }
+        return value;
+    }
+
+    @Override
+    public void setCurrentSequenceValue(Sequence sequence, long value) {
+        isReplayable = false;
+        connection.currentSequenceValues.put(sequence.oid(), value);
+    }
+
+    @Override
+    public void chargeRows(int rowCount) {
+        long previousCount = chargedRowCount;
+        chargedRowCount += rowCount;
+        if (chargedRowCount / INTERRUPT_CHECK_ROW_COUNT != previousCount / INTERRUPT_CHECK_ROW_COUNT) {
+            if (chargedRowCount > MAX_NON_BLOCKING_ROW_COUNT) {
+                requireWorker();
+            }
+            client.checkInterrupted();
+        }
+    }
+
+    @Override
+    public void reserveMemory(long byteCount) {
+        isReplayable = false;
+        if (!connection.site.memory.tryReserve(byteCount)) {
+            throw connection.site.memory.createExhaustedError();
+        }
+        reservedByteCount += byteCount;
+    }
+
+    @Override
+    public void sendNotice(String severity, SqlException notice) {
+        if (noticeByteCount > MAX_NOTICE_BYTES) {
+            return;
+        }
+        noticeByteCount += NOTICE_OVERHEAD_BYTES + notice.getTextLength();
+        if (noticeByteCount <= MAX_NOTICE_BYTES) {
+            sendOrHoldNotice(severity, notice);
+        } else {
+            sendOrHoldNotice(
+                    "WARNING",
+                    new SqlException(
+                            SqlState.WARNING,
+                            "the statement's notices exceed maxNoticeBytes=%d; the rest are dropped"
+                                    .formatted(MAX_NOTICE_BYTES)));
+        }
+    }
+
+    private void sendOrHoldNotice(String severity, SqlException notice) {
+        if (!isNonBlocking) {
+            client.sendNotice(severity, notice);
+            return;
+        }
+        heldNotices = heldNotices != null ? heldNotices : new ArrayList<>();
+        heldNotices.add(new Notice(severity, notice));
+        if (heldNotices.size() > MAX_HELD_NOTICE_COUNT) {
+            requireWorker();
+        }
+    }
+
+    @Override
+    public Runnable saveSettings() {
+        return client.saveSettings();
+    }
+
+    @Override
+    public DeferredConstraints getDeferredConstraints() {
+        if (deferredConstraints == null) {
+            deferredConstraints = new DeferredConstraints();
+        }
+        return deferredConstraints;
+    }
+
+    @Override
+    public List<@Nullable Object[]> readSiteRelation(String name) {
+        isReplayable = false;
+        requireWorker();
+        return SiteRelations.readRows(name, this);
+    }
+
+    @Override
+    public @Nullable Object callSiteFunction(String name, Object[] arguments) {
+
+        isReplayable = false;
+        // Even a function that never blocks runs on a worker, where its side effect is not repeated.
+        requireWorker();
+        return connection.site.functions.call(name, arguments, connection);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.StatementResult;
+import dev.ordo.statemachine.BufferedResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of {@link Transaction#execute}. Most results are buffered; a large one streams the rest of its rows. */
+public final class QueryResult implements StatementResult {
+    private final BufferedResult buffered;
+    private final @Nullable StatementResult remainder;
+    private int nextRowIndex;
+    private @Nullable BufferedResult replayed;
+
+    QueryResult(BufferedResult buffered, @Nullable StatementResult remainder) {
+        this.buffered = buffered;
+        this.remainder = remainder;
+    }
+
+    /**
+     * Returns whether all rows are in memory. If not, {@link #nextRow} may block or throw, so call it on a worker, and
+     * before the transaction ends.
+     */
+    public boolean isBuffered() {
+        return remainder == null;
+    }
+
+    /**
+     * After a successful commit, returns the result that replay produced, or null if this one stands. Only a result
+     * that was still held at the commit can be replaced, and then the client must get the replacement.
+     */
+    public @Nullable QueryResult getReplayedResult() {
+        return replayed == null ? null : new QueryResult(replayed, null);
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] nextRow() {
+        List<@Nullable Object[]> rows = buffered.rows();
+        if (nextRowIndex < rows.size()) {
+            return rows.get(nextRowIndex++);
+        }
+        return remainder == null ? null : remainder.nextRow();
+    }
+
+    @Override
+    public long getRowCount() {
+        return remainder == null ? buffered.rowCount() : remainder.getRowCount();
+    }
+
+    @Override
+    public String getCommandTag() {
+        return remainder == null ? buffered.commandTag() : remainder.getCommandTag();
+    }
+
+    @Override
+    public void close() {
+        if (remainder != null) {
+            remainder.close();
+        }
+    }
+
+    BufferedResult getBuffered() {
+        return buffered;
+    }
+
+    void setReplayed(BufferedResult replayed) {
+        this.replayed = replayed;
+    }
+}

@@ -1,0 +1,151 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.Message;
+import java.util.concurrent.CompletableFuture;
+
+/** Decides whether the site may answer a transaction's next statement, and waits until it may. */
+final class ReadGate {
+    private final Connection connection;
+    private final SiteServices site;
+
+    /** Whether a strict transaction's barrier has been applied. */
+    private volatile boolean hasPassedBarrier;
+
+    /** How long the transaction has waited here since its client's last answer. */
+    private volatile long waitedNanos;
+
+    ReadGate(Connection connection) {
+        this.connection = connection;
+        this.site = connection.site;
+    }
+
+    /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. */
+    CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
+        if (site.lease.isUsable() && (hasSnapshot || isFreshEnough(options))) {
+            return Futures.DONE;
+        }
+        long startNanos = getAnswerStartNanos();
+        long deadlineNanos = startNanos + Submitter.DEFAULT_TIMEOUT_NANOS;
+        CompletableFuture<Void> leaseWait = site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos);
+        if (leaseWait.isDone() && !site.lease.isCurrent()) {
+            return Futures.DONE;
+        }
+        return (hasSnapshot ? leaseWait : new FreshnessWait(options, deadlineNanos).start(leaseWait))
+                .thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
+    }
+
+    /** Throws unless the site may answer now. Returns whether the answer must be marked stale. */
+    boolean checkOpen(TransactionOptions options, boolean hasSnapshot, boolean isUpdate) {
+        if (site.lease.isCurrent() && (hasSnapshot || isFreshEnough(options))) {
+            return false;
+        }
+        long seqno = site.store.getPublishedSeqno();
+        if (!hasSnapshot && seqno < options.minSeqno()) {
+            throw new SqlException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "this site has applied seqno=%d, which is below ordo.min_seqno=%d"
+                                    .formatted(seqno, options.minSeqno()))
+                    .withHint("Use another site, or check the setting.");
+        }
+        if (!isUpdate && mayAnswerStale(options)) {
+            return true;
+        }
+        throw createRefusal(isUpdate);
+    }
+
+    /** Counts and returns the error of a site that is cut off or recovering. */
+    SqlException createRefusal(boolean isUpdate) {
+        site.counters.cutOffRefusals.increment();
+        String reason = "site %d is not in contact with a majority, or is catching up".formatted(site.config.siteId());
+        return isUpdate
+                ? new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "update not submitted: " + reason)
+                        .withHint("Use another site.")
+                : new SqlException(SqlState.CANNOT_CONNECT_NOW, "read refused: " + reason)
+                        .withHint("Use another site, or SET ordo.read_mode = 'stale'.");
+    }
+
+    /**
+     * Returns when the next wait starts to count: now, less the transaction's waits since its client's last answer. All of
+     * them together thus keep the bound, and the time that statements run is not part of it.
+     */
+    long getAnswerStartNanos() {
+        return site.scheduler.getNanoTime() - waitedNanos;
+    }
+
+    /** Notes that the client has had an answer. */
+    void resetWait() {
+        if (waitedNanos != 0) {
+            waitedNanos = 0;
+        }
+    }
+
+    private boolean mayAnswerStale(TransactionOptions options) {
+        return options.consistency() == ReadConsistency.STALE && !site.lease.isRevoked();
+    }
+
+    private boolean isFreshEnough(TransactionOptions options) {
+        return connection.getLocalClient().touchIfAttached() && hasReachedSeqnos(options);
+    }
+
+    private boolean hasReachedSeqnos(TransactionOptions options) {
+        return (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier)
+                && (options.minSeqno() == 0 || site.store.getPublishedSeqno() >= options.minSeqno());
+    }
+
+    /**
+     * The wait of a transaction's first statement. A view change may drop its messages, or deliver them when the lease has
+     * expired, so it repeats until all conditions hold at once.
+     */
+    private final class FreshnessWait {
+        private final TransactionOptions options;
+        private final long deadlineNanos;
+        private final Attachments.LocalClient client = connection.getLocalClient();
+        private final CompletableFuture<Void> result;
+        private CompletableFuture<Void> barrier = Futures.DONE;
+
+        FreshnessWait(TransactionOptions options, long deadlineNanos) {
+            this.options = options;
+            this.deadlineNanos = deadlineNanos;
+            this.result = Futures.createTimed(site.scheduler, deadlineNanos);
+        }
+
+        CompletableFuture<Void> start(CompletableFuture<Void> leaseWait) {
+            submitBarrier(); // It travels together with the renewal.
+            Futures.whenDone(leaseWait, _ -> handleLeaseWaitEnd());
+            return result;
+        }
+
+        private void handleLeaseWaitEnd() {
+            if (!site.lease.isCurrent()
+                    || site.scheduler.getNanoTime() - deadlineNanos >= 0
+                    || client.isRetired()
+                    || (client.touchIfAttached() && hasReachedSeqnos(options))) {
+                Futures.complete(result);
+                return;
+            }
+            submitBarrier();
+            CompletableFuture<Void> seqnoWait = site.store.getPublishedSeqno() < options.minSeqno()
+                    ? site.seqnoWaiters.awaitSeqno(options.minSeqno(), deadlineNanos)
+                    : Futures.DONE;
+            Futures.whenDone(
+                    CompletableFuture.allOf(site.attachments.attach(client), barrier, seqnoWait),
+                    _ -> Futures.whenDone(
+                            site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos), _ -> handleLeaseWaitEnd()));
+        }
+
+        private void submitBarrier() {
+            if (options.consistency() == ReadConsistency.STRICT && barrier.isDone() && !hasPassedBarrier) {
+                barrier = site.submitter.submit(new Message.Barrier()).thenAccept(delivery -> {
+                    if (delivery instanceof Submitter.Applied) {
+                        hasPassedBarrier = true;
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,330 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The origin's view of the keyspace. It records reads and writes by statement, and enforces their limits. */
+final class RecordingTransaction extends BufferedTransaction {
+    /** Every site applies a transaction in one step. These limits keep that step within a lease duration. */
+    static final int MAX_WRITE_COUNT = 1_500_000;
+
+    static final long MAX_WRITE_BYTES = 256 << 20;
+    static final int MAX_ROW_BYTES = 4 << 20;
+    static final int MAX_READ_COUNT = 3_000_000;
+
+    /** A transaction with more statements is not replayed, and stops keeping their inputs and results. */
+    private static final int MAX_REPLAYED_STEP_COUNT = 256;
+
+    /** Above either bound, a transaction is sent in chunks and is not replayed. */
+    private static final int LARGE_ELEMENT_COUNT = 10_000;
+
+    private static final int LARGE_BYTE_COUNT = 512 << 10;
+
+    /** An estimate of the heap that a read or a write takes besides its key and value. */
+    private static final int READ_OVERHEAD_BYTES = 64;
+
+    private static final int WRITE_OVERHEAD_BYTES = 128;
+    private static final int RESERVATION_BYTES = 256 << 10;
+
+    /** The end of one statement's reads and writes, and its inputs if it can be replayed. */
+    record StepEnd(int readEnd, int writeEnd, @Nullable CapturedStatement statement, boolean hasUnrecordedReads) {}
+
+    private final SiteServices site;
+    private final Snapshot snapshot;
+    private final long snapshotSeqno;
+    private final ArrayList<Read> reads = new ArrayList<>();
+    private final ArrayList<StepEnd> steps = new ArrayList<>();
+    private final ArrayList<byte[]> claimedKeys = new ArrayList<>();
+
+    private boolean isRecording;
+    private boolean isWriteForbidden;
+    private boolean isReplayable = true;
+    private boolean hasStructuralWrites;
+    private boolean isSnapshotReleased;
+    private int receivedStepCount;
+    private long readByteCount;
+    private long reservedByteCount;
+
+    /** Why the read set was given up. The transaction can still read, but not commit a write. */
+    private @Nullable SqlException readSetOverflow;
+
+    // The state at the start of the current statement.
+    private int statementReadStart;
+    private int statementWriteStart;
+    private int statementCursorCount;
+    private int statementClaimStart;
+    private boolean hasUnrecordedReads;
+
+    /** Takes over snapshot, and reads it through reader. */
+    RecordingTransaction(SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isReadOnly) {
+        super(reader, mode);
+        this.site = site;
+        this.snapshot = snapshot;
+        this.snapshotSeqno = snapshot.getSeqno();
+        this.isRecording = !isReadOnly;
+        this.isWriteForbidden = isReadOnly;
+    }
+
+    Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    long getSnapshotSeqno() {
+        return snapshotSeqno;
+    }
+
+    boolean isRecording() {
+        return isRecording;
+    }
+
+    /** Returns whether the transaction may have changed the catalog. */
+    boolean hasStructuralWrites() {
+        return hasStructuralWrites;
+    }
+
+    /** Returns whether its steps are worth sending one by one. If not, no statement text or parameter leaves the site. */
+    boolean isReplayable() {
+        return isReplayable && !hasStructuralWrites && !isLarge();
+    }
+
+    boolean isLarge() {
+        return reads.size() + getWriteCount() > LARGE_ELEMENT_COUNT
+                || readByteCount + getWriteByteCount() > LARGE_BYTE_COUNT;
+    }
+
+    List<Read> getReads() {
+        if (readSetOverflow != null) {
+            throw readSetOverflow;
+        }
+        return reads;
+    }
+
+    List<StepEnd> getSteps() {
+        return steps;
+    }
+
+    int getStepCount() {
+        return steps.size();
+    }
+
+    /** Returns the number of steps, from the first, whose results the client has received. */
+    int getReceivedStepCount() {
+        return receivedStepCount;
+    }
+
+    void markResultsReceived() {
+        receivedStepCount = steps.size();
+    }
+
+    boolean isWriteForbidden() {
+        return isWriteForbidden;
+    }
+
+    void forbidWrites() {
+        isWriteForbidden = true;
+    }
+
+    void disableReplay() {
+        isReplayable = false;
+    }
+
+    /** Bars the replay of the steps so far that drew sequence values: it might draw fewer than currval has shown. */
+    void fixSequenceValues() {
+        if (isReplayable) {
+            steps.replaceAll(
+                    step -> step.statement() != null && step.statement().hasSequenceValues()
+                            ? new StepEnd(step.readEnd(), step.writeEnd(), null, step.hasUnrecordedReads())
+                            : step);
+        }
+    }
+
+    void beginStatement(ReadMode mode) {
+        setReadMode(mode);
+        statementReadStart = reads.size();
+        statementWriteStart = getWriteCount();
+        statementCursorCount = getOpenCursorCount();
+        statementClaimStart = claimedKeys.size();
+        hasUnrecordedReads = false;
+    }
+
+    void closeStatementCursors() {
+        closeCursors(statementCursorCount);
+    }
+
+    /** Ends the current step. Reads that were made since the last one, such as those of a prepare, belong to it. */
+    void endStep(@Nullable CapturedStatement statement) {
+        if (!isRecording && getWriteCount() == 0) {
+            return; // It can never write.
+        }
+        isReplayable &= steps.size() < MAX_REPLAYED_STEP_COUNT;
+        steps.add(new StepEnd(reads.size(), getWriteCount(), isReplayable ? statement : null, hasUnrecordedReads));
+    }
+
+    /** Removes every trace of the current statement, whose result nobody has seen. */
+    void undoStatement() {
+        closeStatementCursors();
+        rollbackToSavepoint(statementWriteStart);
+        while (reads.size() > statementReadStart) {
+            readByteCount -= reads.removeLast().getByteCount();
+        }
+        releaseClaimsFrom(statementClaimStart);
+    }
+
+    /** Undoes the writes of the current statement. Its reads stay, because the client learns of its error. */
+    void failStatement() {
+        closeStatementCursors();
+        rollbackToSavepoint(statementWriteStart);
+        endStep(null);
+    }
+
+    /** Undoes the writes of all steps but the first stepCount, and keeps their reads as one step. */
+    void rollbackToStep(int stepCount) {
+        if (stepCount >= steps.size()) {
+            return;
+        }
+        rollbackToSavepoint(stepCount == 0 ? 0 : steps.get(stepCount - 1).writeEnd());
+        steps.subList(stepCount, steps.size()).clear();
+        receivedStepCount = Math.min(receivedStepCount, stepCount);
+        endStep(null);
+    }
+
+    /** Frees the read and write sets once they are encoded, because applying them takes as much memory again. */
+    void discardReadsAndWrites() {
+        reads.clear();
+        steps.clear();
+        rollbackToSavepoint(0);
+    }
+
+    void releaseSnapshot() {
+        if (!isSnapshotReleased) {
+            isSnapshotReleased = true;
+            closeCursors(0);
+            snapshot.close();
+        }
+    }
+
+    /** Releases the claims and the memory reservation. A commit holds them until its outcome is published. */
+    void releaseResources() {
+        releaseClaimsFrom(0);
+        site.memory.release(reservedByteCount);
+        reservedByteCount = 0;
+    }
+
+    @Override
+    public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
+        hasUnrecordedReads = true;
+        return super.scanUnrecorded(start, end, reverse);
+    }
+
+    @Override
+    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
+        hasUnrecordedReads = true;
+        if (isWritten(rowKey) || site.claims.isClaimedBy(rowKey, this)) {
+            return ClaimResult.CLAIMED;
+        }
+        ClaimResult result = site.claims.tryClaim(rowKey, this, snapshotSeqno, allowDeferral, getReadMode());
+        if (result == ClaimResult.CLAIMED) {
+            claimedKeys.add(rowKey);
+            recordRead(Read.Kind.CLAIM, rowKey);
+        }
+        return result;
+    }
+
+    @Override
+    protected void recordRead(Read.Kind kind, byte[] key) {
+        if (isRecording) {
+            addRead(Read.ofKey(kind, key).truncateKeys());
+        }
+    }
+
+    @Override
+    protected void recordRange(byte[] start, byte[] end, long rowCount) {
+        if (isRecording) {
+            addRead(new Read(Read.Kind.RANGE, start, end, rowCount).truncateKeys());
+        }
+    }
+
+    @Override
+    protected void checkWrite(Write write) {
+        if (isWriteForbidden) {
+            throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
+        }
+        if (readSetOverflow != null) {
+            throw readSetOverflow;
+        }
+        if (getWriteCount() >= MAX_WRITE_COUNT) {
+            throw createLimitError("its writes exceed maxWriteCount=" + MAX_WRITE_COUNT);
+        }
+        if (getWriteByteCount() + write.getByteCount() > MAX_WRITE_BYTES) {
+            throw createLimitError("its writes exceed maxWriteBytes=" + MAX_WRITE_BYTES);
+        }
+        if (write.getByteCount() > MAX_ROW_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "row is too large: bytes=%d exceeds maxRowBytes=%d".formatted(write.getByteCount(), MAX_ROW_BYTES));
+        }
+        if (!tryReserveMemory(write.getByteCount())) {
+            throw site.memory.createExhaustedError();
+        }
+        hasStructuralWrites |= write.isStructural();
+    }
+
+    private void addRead(Read read) {
+        if (reads.size() >= MAX_READ_COUNT) {
+            abandonReadSet(createLimitError("it writes, and its reads exceed maxReadCount=" + MAX_READ_COUNT));
+        } else if (!tryReserveMemory(read.getByteCount())) {
+            abandonReadSet(site.memory.createExhaustedError());
+        } else {
+            reads.add(read);
+            readByteCount += read.getByteCount();
+        }
+    }
+
+    private void abandonReadSet(SqlException reason) {
+        readSetOverflow = reason;
+        isRecording = false;
+        isReplayable = false;
+        reads.clear();
+        reads.trimToSize();
+        readByteCount = 0;
+    }
+
+    /** The first {@link #RESERVATION_BYTES} of a transaction are free, so small ones never touch the shared budget. */
+    private boolean tryReserveMemory(int addedByteCount) {
+        long neededByteCount = addedByteCount
+                + readByteCount
+                + (long) reads.size() * READ_OVERHEAD_BYTES
+                + getWriteByteCount()
+                + (long) getWriteCount() * WRITE_OVERHEAD_BYTES;
+        long missingByteCount = neededByteCount - RESERVATION_BYTES - reservedByteCount;
+        if (missingByteCount <= 0) {
+            return true;
+        }
+        if (!site.memory.tryReserve(missingByteCount + RESERVATION_BYTES)) {
+            return false;
+        }
+        reservedByteCount += missingByteCount + RESERVATION_BYTES;
+        return true;
+    }
+
+    private void releaseClaimsFrom(int firstIndex) {
+        while (claimedKeys.size() > firstIndex) {
+            site.claims.release(claimedKeys.removeLast(), this);
+        }
+    }
+
+    private static SqlException createLimitError(String reason) {
+        return new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "transaction aborted: " + reason + "; split the transaction");
+    }
+}

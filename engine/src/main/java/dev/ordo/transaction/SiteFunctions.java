@@ -1,0 +1,172 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import dev.ordo.statemachine.Hashes;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL functions that depend on the session or the site. They run on a worker, and are never replayed. */
+final class SiteFunctions {
+    private static final String VOID = "";
+    private static final long SLEEP_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final double LOCK_RETRY_SECONDS = 0.1;
+    private static final long MIN_REQUEST_RETENTION_SECONDS = 10;
+
+    @FunctionalInterface
+    private interface Body {
+        @Nullable
+        Object call(Object[] arguments, Connection connection);
+    }
+
+    private final List<SiteObjects.Function> signatures = new ArrayList<>();
+    private final Map<String, Body> bodiesByName = new HashMap<>();
+
+    SiteFunctions(List<SiteFunction> extraFunctions) {
+        addSessionFunctions();
+        addLockFunctions(List.of(Types.INT8));
+        addLockFunctions(List.of(Types.INT4, Types.INT4));
+        addClusterFunctions();
+        for (SiteFunction function : extraFunctions) {
+            add(function.signature(), (arguments, connection) -> function.body().call(arguments, connection.client));
+        }
+    }
+
+    SiteObjects getSiteObjects() {
+        return new SiteObjects(SiteRelations.SIGNATURES, List.copyOf(signatures));
+    }
+
+    @Nullable
+    Object call(String name, Object[] arguments, Connection connection) {
+        return Objects.requireNonNull(bodiesByName.get(name), name).call(arguments, connection);
+    }
+
+    private void addSessionFunctions() {
+        add("current_setting", List.of(Types.TEXT), Types.TEXT, SiteFunctions::getSetting);
+        add("current_setting", List.of(Types.TEXT, Types.BOOL), Types.TEXT, SiteFunctions::getSetting);
+        add(
+                "set_config",
+                List.of(Types.TEXT, Types.TEXT, Types.BOOL),
+                Types.TEXT,
+                (arguments, connection) -> connection.client.changeSetting(
+                        (String) arguments[0], (String) arguments[1], (Boolean) arguments[2]));
+        add(
+                "version",
+                List.of(),
+                Types.TEXT,
+                (_, connection) -> "PostgreSQL " + connection.client.findSetting("server_version"));
+        add("session_user", List.of(), Types.NAME, (_, connection) -> connection.client.getUserName());
+        add("pg_backend_pid", List.of(), Types.INT4, (_, connection) -> (long) connection.client.getProcessId());
+        add("pg_is_in_recovery", List.of(), Types.BOOL, (_, connection) -> !connection.site.lease.isCurrent());
+        add("pg_sleep", List.of(Types.FLOAT8), Types.VOID, (arguments, connection) -> {
+            sleep((Double) arguments[0], connection);
+            return VOID;
+        });
+        add("pg_advisory_unlock_all", List.of(), Types.VOID, (_, connection) -> {
+            connection.getSessionLocks().releaseAll();
+            return VOID;
+        });
+    }
+
+    private void addLockFunctions(List<SqlType> argumentTypes) {
+        add("pg_advisory_lock", argumentTypes, Types.VOID, (arguments, connection) -> {
+            while (!connection.getSessionLocks().tryAcquire(getLockId(arguments))) {
+                sleep(LOCK_RETRY_SECONDS, connection);
+            }
+            return VOID;
+        });
+        add(
+                "pg_try_advisory_lock",
+                argumentTypes,
+                Types.BOOL,
+                (arguments, connection) -> connection.getSessionLocks().tryAcquire(getLockId(arguments)));
+        add(
+                "pg_advisory_unlock",
+                argumentTypes,
+                Types.BOOL,
+                (arguments, connection) -> connection.getSessionLocks().release(getLockId(arguments)));
+    }
+
+    private void addClusterFunctions() {
+        add(
+                "ordo_resolve_request",
+                List.of(Types.TEXT),
+                Types.TEXT,
+                (arguments, connection) ->
+                        Futures.getResult(connection.resolveRequest((String) arguments[0])) ? "committed" : "aborted");
+        add(
+                new SiteObjects.Function("ordo_set_replay", List.of(Types.BOOL), Types.VOID, true),
+                (arguments, connection) -> {
+                    apply(new Message.SetReplay((Boolean) arguments[0]), connection);
+                    return VOID;
+                });
+        add(
+                new SiteObjects.Function("ordo_set_request_retention", List.of(Types.INT4), Types.VOID, true),
+                SiteFunctions::setRequestRetention);
+    }
+
+    private void add(String name, List<SqlType> argumentTypes, SqlType resultType, Body body) {
+        add(new SiteObjects.Function(name, argumentTypes, resultType, false), body);
+    }
+
+    private void add(SiteObjects.Function signature, Body body) {
+        signatures.add(signature);
+        bodiesByName.put(signature.name(), body);
+    }
+
+    private static @Nullable Object getSetting(Object[] arguments, Connection connection) {
+        String value = connection.client.findSetting((String) arguments[0]);
+        if (value == null && (arguments.length == 1 || !(Boolean) arguments[1])) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + arguments[0] + "\"");
+        }
+        return value;
+    }
+
+    private static Object setRequestRetention(Object[] arguments, Connection connection) {
+        long seconds = (Long) arguments[0];
+        if (seconds < MIN_REQUEST_RETENTION_SECONDS) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "seconds=%d is below minSeconds=%d".formatted(seconds, MIN_REQUEST_RETENTION_SECONDS));
+        }
+        apply(new Message.SetRequestRetention(seconds), connection);
+        return VOID;
+    }
+
+    /** Returns the lock that the arguments of an advisory lock function name: one bigint or two integers. */
+    private static long getLockId(Object[] arguments) {
+        long first = (Long) arguments[0];
+        return arguments.length == 1 ? first : Hashes.chain(first, (Long) arguments[1]);
+    }
+
+    private static Outcome apply(Message message, Connection connection) {
+        return Futures.getOutcome(connection.site.submitter.submit(message).join());
+    }
+
+    private static void sleep(double seconds, Connection connection) {
+        Scheduler scheduler = connection.site.scheduler;
+        long startNanos = scheduler.getNanoTime();
+        long durationNanos = (long) (seconds * 1e9);
+        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos = scheduler.getNanoTime() - startNanos) {
+            connection.client.checkInterrupted();
+            CompletableFuture<Void> slice = new CompletableFuture<>();
+            scheduler.schedule(
+                    () -> Futures.complete(slice), Math.min(durationNanos - elapsedNanos, SLEEP_SLICE_NANOS));
+            slice.join();
+        }
+    }
+}

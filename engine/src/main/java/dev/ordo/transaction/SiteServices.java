@@ -1,0 +1,144 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Counters;
+import dev.ordo.coordinator.RowIds;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.admission.AdmissionControl;
+import dev.ordo.coordinator.commit.SequenceBlocks;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.coordinator.consistency.DigestMonitor;
+import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.coordinator.consistency.PeerProgress;
+import dev.ordo.coordinator.consistency.SeqnoWaiters;
+import dev.ordo.coordinator.contention.Claims;
+import dev.ordo.coordinator.contention.EarlyAbort;
+import dev.ordo.coordinator.contention.HotRows;
+import dev.ordo.coordinator.contention.Turns;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.engine.KeyDescription;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.system.SystemRelations;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The components of one site's engine, wired together. */
+final class SiteServices {
+    final EngineConfig config;
+    final Store store;
+    final Cluster cluster;
+    final Scheduler scheduler;
+    final Counters counters = new Counters();
+    final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+    final HotRows hotRows = new HotRows();
+    final SiteFunctions functions;
+    final SqlEngine sqlEngine;
+    final CatalogStore catalogStore;
+    final StateMachine stateMachine;
+    final Submitter submitter;
+    final DigestMonitor digests;
+    final RowIds rowIds = new RowIds();
+    final LeaseKeeper lease;
+    final PeerProgress progress;
+    final Attachments attachments;
+    final AdmissionControl admission;
+    final Claims claims;
+    final Turns turns;
+    final EarlyAbort earlyAbort;
+    final SequenceBlocks sequences;
+    final SeqnoWaiters seqnoWaiters;
+    final Committer committer;
+    final SchemaChangeExpiry schemaChanges;
+
+    private final RandomGenerator random;
+
+    SiteServices(
+            EngineConfig config,
+            Store store,
+            Cluster cluster,
+            Scheduler scheduler,
+            RandomGenerator random,
+            List<SiteFunction> extraFunctions) {
+        this.config = config;
+        this.store = store;
+        this.cluster = cluster;
+        this.scheduler = scheduler;
+        this.random = random;
+        functions = new SiteFunctions(extraFunctions);
+        sqlEngine = new SqlEngine(functions.getSiteObjects());
+        catalogStore = new CatalogStore(SystemRelations.ALL);
+        stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
+        submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());
+        digests = new DigestMonitor(config.siteId(), cluster);
+        lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, submitter, digests, rowIds);
+        progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
+        attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
+        admission = new AdmissionControl(store, progress, scheduler, submitter, counters);
+        claims = new Claims(config.siteId(), store, scheduler);
+        turns = new Turns(config.siteId(), scheduler, submitter);
+        earlyAbort = new EarlyAbort(store, stateMachine, turns);
+        sequences = new SequenceBlocks(scheduler, submitter);
+        seqnoWaiters = new SeqnoWaiters(store, scheduler);
+        committer = new Committer(this);
+        schemaChanges = new SchemaChangeExpiry(this);
+    }
+
+    /** Returns random bits. Thread-safe. */
+    long nextRandomLong() {
+        synchronized (random) {
+            return random.nextLong();
+        }
+    }
+
+    /** Runs reader on the latest snapshot, without a lease check. Its writes are dropped. */
+    <T extends @Nullable Object> T readLatest(ReadMode mode, Function<KeyValueTransaction, T> reader) {
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            if (snapshot.getSeqno() == 0) {
+                throw new SqlException(
+                        SqlState.CANNOT_CONNECT_NOW, "this site is copying the database from a peer; use another site");
+            }
+            BufferedTransaction transaction = new BufferedTransaction(snapshot, mode);
+            try {
+                return reader.apply(transaction);
+            } finally {
+                transaction.closeCursors(0);
+            }
+        }
+    }
+
+    /** Describes key by the latest catalog, without the privileges or settings of any client. */
+    KeyDescription describeKey(byte[] key) {
+        if (CatalogKeys.isVersionKey(key)) {
+            return new KeyDescription("pg_catalog", "(schema version)", 0);
+        }
+        OriginContext context = new OriginContext(new Connection(this, SystemClient.INSTANCE));
+        return readLatest(ReadMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));
+    }
+
+    /** Returns whether the role may see the key that description shows: a key is table data. */
+    boolean canSeeKey(String roleName, KeyDescription description) {
+        Catalog catalog = readLatest(ReadMode.BLOCKING, catalogStore::load);
+        Role role = catalog.findRole(roleName);
+        return role != null
+                && (catalog.findObject(description.tableOid()) instanceof Table table
+                        ? new AccessControl(catalog, role).hasPrivilege(table, Privilege.SELECT)
+                        : role.isSuperuser());
+    }
+}

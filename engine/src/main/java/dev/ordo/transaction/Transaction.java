@@ -1,0 +1,459 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.RequestTable;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.storage.WouldBlockException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction at its origin: it runs on a local snapshot, and records what certification and replay need.
+ *
+ * <p>A method that is called with {@link ReadMode#NON_BLOCKING} throws {@link WouldBlockException} if it needs the disk,
+ * a wait or much time. It then has had no effect: call it again on a worker, with {@link ReadMode#BLOCKING}. A statement
+ * that fails with {@link SqlException} leaves no writes. Futures may complete on the scheduler's thread, so their
+ * callbacks must not block.
+ */
+public final class Transaction {
+    /** Work on the keyspace that is not one prepared statement. */
+    @FunctionalInterface
+    public interface Operation<T extends @Nullable Object> {
+        /** Does the work. The arguments are the same objects in every operation of a transaction. */
+        T run(KeyValueTransaction transaction, ExecutionContext context);
+    }
+
+    private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(1);
+    private static final int MAX_BUFFERED_ROW_COUNT = 1000;
+    private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+    /** A transaction whose results exceed this size stops keeping them, and is not replayed. */
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    private static final int VALUE_OVERHEAD_BYTES = 24;
+
+    private final Connection connection;
+    private final SiteServices site;
+    private final ReadGate gate;
+    private final OriginContext context;
+    private TransactionOptions options;
+
+    /** Null before the first statement, and after the end. */
+    private @Nullable RecordingTransaction recording;
+
+    private long snapshotSeqno;
+    private long snapshotNanos;
+
+    /** Whether the snapshot was taken without a lease. A later lease does not make it current. */
+    private boolean isSnapshotStale;
+
+    private long retainedByteCount;
+    private boolean isEnded;
+
+    /** The streaming results that hold memory, or null if there has been none. */
+    private @Nullable List<Remainder> openRemainders;
+
+    Transaction(Connection connection, TransactionOptions options) {
+        this.connection = connection;
+        this.site = connection.site;
+        this.options = options;
+        this.gate = new ReadGate(connection);
+        this.context = new OriginContext(connection);
+    }
+
+    public TransactionOptions getOptions() {
+        return options;
+    }
+
+    /** Returns whether a statement has run, so that the snapshot is fixed. */
+    public boolean hasSnapshot() {
+        return recording != null;
+    }
+
+    /** Returns the seqno of the snapshot, or 0 before the first statement. */
+    public long getSnapshotSeqno() {
+        return snapshotSeqno;
+    }
+
+    /** Returns whether the transaction has written anything. */
+    public boolean hasWrites() {
+        return recording != null && recording.getWriteCount() > 0;
+    }
+
+    /** Returns the number of keys written so far. */
+    public int getWriteCount() {
+        return recording == null ? 0 : recording.getWriteCount();
+    }
+
+    /** Returns the total size of the keys and values written so far. */
+    public long getWriteBytes() {
+        return recording == null ? 0 : recording.getWriteByteCount();
+    }
+
+    /** Replaces the options. After the first statement, only a change to read-only is allowed. */
+    public void setOptions(TransactionOptions newOptions) {
+        if (recording != null && !newOptions.equals(options)) {
+            TransactionOptions readOnlyOptions =
+                    new TransactionOptions(options.consistency(), options.minSeqno(), options.requestId(), true);
+            if (!newOptions.equals(readOnlyOptions)) {
+                throw new SqlException(
+                        SqlState.ACTIVE_SQL_TRANSACTION,
+                        "read-write mode, ordo.read_mode, ordo.min_seqno and ordo.request_id must be set before the"
+                                + " transaction's first query");
+            }
+            recording.forbidWrites();
+        }
+        options = newOptions;
+    }
+
+    /**
+     * Waits until the site may answer this client: for the lease, the client's attachment, a strict read's barrier and
+     * {@code ordo.min_seqno}. Call it before each statement. The future is normally complete already, completes within
+     * 3 s, and never fails: if the wait was in vain, the statement fails with 25006 or 57P03.
+     */
+    public CompletableFuture<Void> awaitReady() {
+        return gate.awaitOpen(options, recording != null);
+    }
+
+    /** Prepares a statement against the catalog that this transaction sees. It does not fix the snapshot. */
+    public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, ReadMode mode) {
+        Operation<PreparedSql> operation =
+                (transaction, sqlContext) -> site.sqlEngine.prepare(text, declaredTypes, transaction, sqlContext);
+        RecordingTransaction current = recording;
+        boolean isConfirmed = isStateConfirmed();
+        try {
+            if (current != null) {
+                return runGuarded(current, mode, () -> operation.run(current, context));
+            }
+            return site.readLatest(mode, transaction -> {
+                context.beginStatement(transaction, mode);
+                return operation.run(transaction, context);
+            });
+        } catch (SqlException e) {
+            // Any other error may stem from an outdated catalog.
+            if (!e.code().equals(SqlState.SYNTAX_ERROR.code())) {
+                if (current == null) {
+                    gate.checkOpen(options, false, false);
+                }
+                if (!isConfirmed) {
+                    throw UnconfirmedSnapshot.createRefusal();
+                }
+            }
+            throw e;
+        }
+    }
+
+    /**
+     * Executes a statement. Its result counts as held, and may be replaced by replay, until {@link
+     * #markResultsReceived}. The caller must not modify parameters afterwards.
+     */
+    public QueryResult execute(PreparedSql statement, @Nullable Object[] parameters, ReadMode mode) {
+        boolean isUpdate = !statement.isReadOnly();
+        if (statement.isDdl() && mode == ReadMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+        RecordingTransaction current = enterStatement(isUpdate, mode);
+        if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
+            site.admission.checkFirstWrite();
+        }
+        QueryResult result = runGuarded(current, mode, () -> runStatement(statement, parameters, current));
+        current.endStep(current.isRecording() ? context.captureStatement(statement, parameters, result) : null);
+        return result;
+    }
+
+    /**
+     * Runs an operation such as COPY, a step of an index build or SET CONSTRAINTS. It is certified and never replayed.
+     * An object that it returns, such as a {@code RowInserter}, may be used only inside later operations.
+     */
+    public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, ReadMode mode) {
+        RecordingTransaction current = enterStatement(isUpdate, mode);
+        T result = runGuarded(current, mode, () -> operation.run(current, context));
+        current.endStep(null);
+        return result;
+    }
+
+    /** Records that the client has received, or may have received, the results of all statements so far. */
+    public void markResultsReceived() {
+        gate.resetWait();
+        if (recording != null) {
+            recording.markResultsReceived();
+        }
+    }
+
+    /** Returns the effect of SET CONSTRAINTS so far. */
+    public DeferredConstraints.Modes getConstraintModes() {
+        return context.getConstraintModes();
+    }
+
+    public void restoreConstraintModes(DeferredConstraints.Modes modes) {
+        context.restoreConstraintModes(modes);
+    }
+
+    /** Returns a savepoint, which needs no release. */
+    public int createSavepoint() {
+        return recording == null ? 0 : recording.getStepCount();
+    }
+
+    /** Undoes the writes made since savepoint. What was read stays in the read set. */
+    public void rollbackToSavepoint(int savepoint) {
+        if (recording != null) {
+            recording.rollbackToStep(savepoint);
+        }
+    }
+
+    /**
+     * Commits, and ends the transaction unless it throws {@link WouldBlockException}. The future yields the seqno of
+     * the commit, or that of the snapshot if nothing was written, and is already complete in that case. It fails with
+     * a {@link SqlException}. After success, see {@link QueryResult#getReplayedResult} for the held results.
+     */
+    public CompletableFuture<Long> commit(ReadMode mode) {
+        RecordingTransaction current = recording;
+        if (current == null || (current.getWriteCount() == 0 && options.requestId() == null)) {
+            rollback();
+            return CompletableFuture.completedFuture(snapshotSeqno);
+        }
+        if (mode == ReadMode.NON_BLOCKING && current.isLarge()) {
+            throw WouldBlockException.INSTANCE;
+        }
+        CompletableFuture<Long> outcome;
+        try {
+            connection.checkSessionLocks(mode);
+            // Replay finds the role by its name, which may denote another role by now.
+            connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
+            closeRemainders();
+            current.closeCursors(0);
+            if (context.hasDeferredChecks()) {
+                runGuarded(current, mode, () -> checkDeferredConstraints(current));
+                current.endStep(null);
+            }
+            outcome = site.committer.commit(
+                    current, context.getTransactionTimestamp(), getRequestKey(), connection, gate);
+        } catch (SqlException e) {
+            rollback();
+            return CompletableFuture.failedFuture(e);
+        }
+        recording = null;
+        isEnded = true;
+        return outcome;
+    }
+
+    /** Ends the transaction without effect. It does nothing if the transaction has ended, or is committing. */
+    public void rollback() {
+        isEnded = true;
+        closeRemainders();
+        if (recording != null) {
+            recording.releaseSnapshot();
+            recording.releaseResources();
+            recording = null;
+        }
+    }
+
+    private boolean checkDeferredConstraints(RecordingTransaction current) {
+        site.sqlEngine.checkDeferredConstraints(current, context, true);
+        return true;
+    }
+
+    private byte @Nullable [] getRequestKey() {
+        String requestId = options.requestId();
+        return requestId == null ? null : RequestTable.createRequestKey(connection.client.getUserName(), requestId);
+    }
+
+    /** Checks that the site may answer, and takes the snapshot if this is the first statement. */
+    private RecordingTransaction enterStatement(boolean isUpdate, ReadMode mode) {
+        if (isEnded) {
+            throw new IllegalStateException("the transaction has ended");
+        }
+        long nowNanos = site.scheduler.getNanoTime();
+        boolean isStale = gate.checkOpen(options, recording != null, isUpdate);
+        RecordingTransaction current = recording;
+        if (current == null) {
+            current = takeSnapshot(mode);
+            snapshotNanos = nowNanos;
+            isSnapshotStale = isStale;
+        } else if (nowNanos - snapshotNanos > MAX_AGE_NANOS) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "transaction aborted: its snapshot is older than maxAgeSeconds=%d; split the transaction"
+                            .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
+        }
+        if (isStale || isSnapshotStale) {
+            context.setStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
+        }
+        return current;
+    }
+
+    private boolean isStateConfirmed() {
+        return site.lease.hasHeldLease() || options.minSeqno() == UnconfirmedSnapshot.ANY_SEQNO;
+    }
+
+    private RecordingTransaction takeSnapshot(ReadMode mode) {
+        byte[] requestKey = getRequestKey();
+        boolean isConfirmed = isStateConfirmed();
+        Snapshot snapshot = site.store.acquireSnapshot();
+        try {
+            SqlException refusal = requestKey == null ? null : RequestTable.findRefusal(snapshot, requestKey, mode);
+            if (refusal != null) {
+                throw refusal;
+            }
+        } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
+        }
+        snapshotSeqno = snapshot.getSeqno();
+        recording = new RecordingTransaction(
+                site, snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode, options.isReadOnly());
+        return recording;
+    }
+
+    /** Runs work as one statement: all of its writes or none, and no trace at all if it would block. */
+    private <T extends @Nullable Object> T runGuarded(RecordingTransaction current, ReadMode mode, Supplier<T> work) {
+        current.beginStatement(mode);
+        context.beginStatement(current, mode);
+        try {
+            T result = work.get();
+            context.endStatement();
+            return result;
+        } catch (WouldBlockException e) {
+            current.undoStatement();
+            context.undoStatement();
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            current.failStatement();
+            context.endStatement();
+            if (e instanceof SnapshotExpiredException expired) {
+                throw createSnapshotExpiredError(expired);
+            }
+            throw e;
+        } finally {
+            site.memory.release(context.takeReservedByteCount());
+        }
+    }
+
+    private QueryResult runStatement(
+            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
+        StatementResult source = statement.execute(parameters, current, context);
+        List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
+        long byteCount = 0;
+        for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
+            rows.add(row);
+            byteCount += estimateRowBytes(row);
+            if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
+                if (current.getReadMode() == ReadMode.NON_BLOCKING) {
+                    throw WouldBlockException.INSTANCE;
+                }
+                current.disableReplay(); // Its later reads interleave with those of other statements.
+                return new QueryResult(new BufferedResult(rows, rows.size(), ""), new Remainder(source, current));
+            }
+        }
+        BufferedResult buffered = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
+        source.close();
+        current.closeStatementCursors();
+        retainedByteCount += byteCount;
+        if (retainedByteCount > MAX_RETAINED_BYTES) {
+            current.disableReplay();
+        }
+        return new QueryResult(buffered, null);
+    }
+
+    private static long estimateRowBytes(@Nullable Object[] row) {
+        long byteCount = 0;
+        for (Object value : row) {
+            byteCount += estimateValueBytes(value);
+        }
+        return byteCount;
+    }
+
+    private static long estimateValueBytes(@Nullable Object value) {
+        return VALUE_OVERHEAD_BYTES
+                + switch (value) {
+                    case String text -> text.length();
+                    case byte[] bytes -> bytes.length;
+                    case Jsonb document -> estimateValueBytes(document.root());
+                    case Map<?, ?> members -> estimateRowBytes(members.values().toArray());
+                    case List<?> members -> estimateRowBytes(members.toArray());
+                    case null, default -> 0;
+                };
+    }
+
+    private void closeRemainders() {
+        while (openRemainders != null && !openRemainders.isEmpty()) {
+            openRemainders.getLast().close();
+        }
+    }
+
+    private static SqlException createSnapshotExpiredError(SnapshotExpiredException cause) {
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "transaction aborted: its snapshot has been reclaimed", cause)
+                .withHint("Retry the transaction, and keep it shorter.");
+    }
+
+    /** The rows of a large result that have not been produced yet. */
+    private final class Remainder implements StatementResult {
+        private final StatementResult source;
+        private final RecordingTransaction owner;
+        private long reservedByteCount = context.takeReservedByteCount();
+
+        /** A query does not see what its transaction writes while its rows are being fetched. */
+        private final int visibleWriteCount = getWriteCount();
+
+        Remainder(StatementResult source, RecordingTransaction owner) {
+            this.source = source;
+            this.owner = owner;
+            openRemainders = openRemainders != null ? openRemainders : new ArrayList<>();
+            openRemainders.add(this);
+        }
+
+        @Override
+        public @Nullable Object @Nullable [] nextRow() {
+            if (isEnded) {
+                throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the transaction of this result has ended");
+            }
+            owner.setReadMode(ReadMode.BLOCKING);
+            owner.setVisibleWriteCount(visibleWriteCount);
+            context.allowBlocking();
+            try {
+                return source.nextRow();
+            } catch (SnapshotExpiredException e) {
+                throw createSnapshotExpiredError(e);
+            } finally {
+                owner.setVisibleWriteCount(Integer.MAX_VALUE);
+                reservedByteCount += context.takeReservedByteCount();
+            }
+        }
+
+        @Override
+        public long getRowCount() {
+            return source.getRowCount();
+        }
+
+        @Override
+        public String getCommandTag() {
+            return source.getCommandTag();
+        }
+
+        @Override
+        public void close() {
+            source.close();
+            site.memory.release(reservedByteCount);
+            reservedByteCount = 0;
+            Objects.requireNonNull(openRemainders).remove(this);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.ordo.transaction;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.storage.MemoryStore;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A single site without a log or a network, for tests of the layers above the engine. Its order is immediate, and
+ * its one thread does all background work.
+ */
+public final class LocalEngine implements AutoCloseable {
+    private static final int SITE_ID = 1;
+
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("local-engine").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+
+    private final Engine engine;
+    private long lastSeqno = 1;
+    private long lastCounter;
+
+    private LocalEngine(String password) {
+        MemoryStore store = new MemoryStore();
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        Engine.createFoundingState(
+                store,
+                new Configuration(1, List.of(new Configuration.Site(SITE_ID, true, "local"))),
+                ScramVerifier.create(password).format());
+        EngineConfig config = new EngineConfig(SITE_ID, 0, true, true);
+        engine = new Engine(
+                config, store, new LoopbackCluster(), new ExecutorScheduler(), new SplittableRandom(), List.of());
+    }
+
+    /** Starts a site in memory, with the oracle on, whose user {@code ordo} has password. */
+    public static LocalEngine start(String password) {
+        LocalEngine local = new LocalEngine(password);
+        local.engine.start();
+        return local;
+    }
+
+    public Engine getEngine() {
+        return engine;
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+        CompletableFuture.runAsync(executor::shutdown, executor).join();
+        executor.close();
+    }
+
+    private final class ExecutorScheduler implements Scheduler {
+        @Override
+        public long getNanoTime() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long getWallClockMicros() {
+            return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        }
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to the thread's handler instead.
+        public void schedule(Runnable task, long delayNanos) {
+            executor.schedule(
+                    () -> {
+                        try {
+                            task.run();
+                        } catch (RuntimeException | Error e) {
+                            Thread thread = Thread.currentThread();
+                            thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+                        }
+                    },
+                    delayNanos,
+                    TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private final class LoopbackCluster implements Cluster {
+        @Override
+        public void submit(byte[] payload) {
+            Entry entry = new Entry(++lastSeqno, 0, 0, new Payload(SITE_ID, 0, ++lastCounter, false, payload));
+            DecodedEntry decoded = engine.decodeEntry(entry);
+            engine.prefetch(decoded);
+            engine.applyEntry(decoded);
+            engine.publish(0);
+        }
+
+        @Override
+        public void endEpoch() {}
+
+        @Override
+        public void sendToPeer(int siteId, byte[] message) {}
+
+        @Override
+        public List<Site> getSites() {
+            return List.of(new Site(SITE_ID, "local", "active", true));
+        }
+
+        @Override
+        public boolean hasMajority() {
+            return true;
+        }
+
+        @Override
+        public void reportDivergence(long seqno) {
+            throw new AssertionError("a single site cannot diverge: seqno=" + seqno);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.ordo.transaction;
+
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.IntervalStyle;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** A client of a {@link VirtualCluster}. Its methods run the cluster while they wait. */
+final class TestClient extends SystemClient {
+    final List<String> notices = new ArrayList<>();
+    TransactionOptions options = TransactionOptions.DEFAULT;
+
+    IntervalStyle intervalStyle = IntervalStyle.POSTGRES;
+
+    private final VirtualCluster cluster;
+    private final Connection connection;
+    private Transaction transaction;
+
+    TestClient(VirtualCluster cluster, Engine engine, String identity) {
+        super(identity);
+        this.cluster = cluster;
+        this.connection = engine.openConnection(this);
+    }
+
+    /** Returns the error of action, which must fail. */
+    static SqlException catchError(ThrowingCallable action) {
+        SqlException error = catchThrowableOfType(SqlException.class, action);
+        if (error == null) {
+            throw new AssertionError("expected a SqlException");
+        }
+        return error;
+    }
+
+    /** Returns each row as its values joined by commas. */
+    static List<String> readRows(QueryResult result) {
+        List<String> rows = new ArrayList<>();
+        for (Object[] row = result.nextRow(); row != null; row = result.nextRow()) {
+            rows.add(Arrays.stream(row).map(String::valueOf).collect(Collectors.joining(",")));
+        }
+        return rows;
+    }
+
+    @Override
+    public void sendNotice(String severity, SqlException notice) {
+        notices.add(severity + ": " + notice.getMessage());
+    }
+
+    @Override
+    public IntervalStyle getIntervalStyle() {
+        return intervalStyle;
+    }
+
+    /** Returns the open transaction, and begins one if there is none. */
+    Transaction getTransaction() {
+        if (transaction == null) {
+            transaction = connection.beginTransaction(options);
+        }
+        return transaction;
+    }
+
+    /** Executes a statement in the open transaction, and holds its result back. Integers are passed as longs. */
+    QueryResult executeHeld(String sql, Object... parameters) {
+        cluster.await(getTransaction().awaitReady());
+        Object[] values = Arrays.stream(parameters)
+                .map(value -> value instanceof Integer number ? (Object) number.longValue() : value)
+                .toArray();
+        PreparedSql statement = transaction.prepare(sql, List.of(), ReadMode.BLOCKING);
+        try {
+            return transaction.execute(statement, values, ReadMode.NON_BLOCKING);
+        } catch (WouldBlockException _) {
+            if (!statement.isDdl()) {
+                cluster.settle(); // A reservation of sequence values arrives, for which this thread cannot block.
+            }
+            return transaction.execute(statement, values, ReadMode.BLOCKING);
+        }
+    }
+
+    /** Executes a statement in the open transaction, and receives its result. */
+    QueryResult execute(String sql, Object... parameters) {
+        QueryResult result = executeHeld(sql, parameters);
+        transaction.markResultsReceived();
+        return result;
+    }
+
+    CompletableFuture<Long> startCommit() {
+        Transaction committing = getTransaction();
+        transaction = null;
+        return committing.commit(ReadMode.BLOCKING);
+    }
+
+    long commit() {
+        return cluster.await(startCommit());
+    }
+
+    boolean resolveRequest(String requestId) {
+        return cluster.await(connection.resolveRequest(requestId));
+    }
+
+    void rollback() {
+        getTransaction().rollback();
+        transaction = null;
+    }
+
+    /** Runs a statement as a transaction of its own, and returns its rows. */
+    List<String> run(String sql, Object... parameters) {
+        try {
+            QueryResult result = executeHeld(sql, parameters);
+            List<String> rows = readRows(result);
+            commit();
+            return result.getReplayedResult() == null ? rows : readRows(result.getReplayedResult());
+        } finally {
+            rollback();
+        }
+    }
+}

@@ -1,0 +1,321 @@
+package dev.ordo.transaction;
+
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.Rejoin;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Engines on one thread in virtual time, joined by an ideal total order. A payload takes one link delay to be ordered,
+ * another to be delivered optimistically, and a third to be delivered uniformly.
+ */
+final class VirtualCluster {
+    static final long LINK_DELAY_NANOS = Duration.ofMillis(30).toNanos();
+
+    private static final long START_WALL_CLOCK_MICROS = 1_800_000_000_000_000L;
+
+    private static final long INCARNATION = 1;
+
+    private record Event(long timeNanos, long index, Runnable task) {}
+
+    private record OrderedEntry(long timeNanos, Entry entry) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::index));
+    private final List<VirtualSite> sites = new ArrayList<>();
+    private final List<OrderedEntry> order = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nowNanos;
+    private long eventCount;
+    private long orderedByteCount;
+
+    VirtualCluster(int siteCount) {
+        Configuration configuration = new Configuration(
+                1,
+                IntStream.rangeClosed(1, siteCount)
+                        .mapToObj(id -> new Configuration.Site(id, true, "site-" + id))
+                        .toList());
+        for (int id = 1; id <= siteCount; id++) {
+            MemoryStore store = new MemoryStore();
+            Engine.createFoundingState(store, configuration, "verifier");
+            sites.add(new VirtualSite(id, store));
+            order.add(new OrderedEntry(0, new Entry(id + 1L, 0, 0, new Rejoin(id, INCARNATION))));
+        }
+        sites.forEach(VirtualSite::startEngine);
+        runUntil(() -> sites.stream().allMatch(site -> site.engine.isCurrent()));
+    }
+
+    VirtualSite getSite(int siteId) {
+        return sites.get(siteId - 1);
+    }
+
+    List<VirtualSite> getSites() {
+        return sites;
+    }
+
+    long getNanoTime() {
+        return nowNanos;
+    }
+
+    long getOrderedByteCount() {
+        return orderedByteCount;
+    }
+
+    /** Connects a client with an identity of its own. */
+    TestClient connect(int siteId) {
+        return connect(siteId, "client-" + random.nextLong());
+    }
+
+    TestClient connect(int siteId, String identity) {
+        return new TestClient(this, getSite(siteId).engine, identity);
+    }
+
+    /** Sends message from site 1 and waits until every site has applied it. */
+    void apply(Message message) {
+        getSite(1).submit(MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(message)));
+        settle();
+    }
+
+    void schedule(long delayNanos, Runnable task) {
+        events.add(new Event(nowNanos + delayNanos, eventCount++, task));
+    }
+
+    void runFor(Duration duration) {
+        long endNanos = nowNanos + duration.toNanos();
+        while (events.element().timeNanos() <= endNanos) {
+            runNextEvent();
+        }
+        nowNanos = endNanos;
+    }
+
+    /** Runs until everything submitted so far is applied at every connected site. */
+    void settle() {
+        runFor(Duration.ofNanos(4 * LINK_DELAY_NANOS));
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        long deadlineNanos = nowNanos + Duration.ofSeconds(60).toNanos();
+        while (!condition.getAsBoolean()) {
+            if (nowNanos > deadlineNanos) {
+                throw new AssertionError("the condition is false after 60 s of virtual time");
+            }
+            runNextEvent();
+        }
+    }
+
+    /** Runs until future is done, and returns its value or throws its exception. */
+    <T> T await(CompletableFuture<T> future) {
+        runUntil(future::isDone);
+        if (future.isCompletedExceptionally()) {
+            throw (RuntimeException) future.exceptionNow();
+        }
+        return future.resultNow();
+    }
+
+    private void runNextEvent() {
+        Event event = events.remove();
+        nowNanos = event.timeNanos();
+        event.task().run();
+    }
+
+    /** One site, with its link to the order. */
+    final class VirtualSite implements Cluster, Scheduler {
+        final int id;
+        MemoryStore store;
+        Engine engine;
+
+        /** While true, the site receives nothing. */
+        boolean isInboundBlocked;
+
+        /** While true, the site's payloads wait for resubmission. */
+        boolean isOutboundBlocked;
+
+        /** While true, the site reaches a majority but no sequencer: it delivers nothing, and its payloads wait. */
+        boolean isWithoutSequencer;
+
+        /** While true, other sites' progress reports do not reach the site, as when only a relay connects them. */
+        boolean dropsPeerMessages;
+
+        /** The time that the apply thread takes for each message. */
+        long applyNanosPerMessage;
+
+        /** An extra delay of what the site submits. */
+        long submitDelayNanos;
+
+        long wallClockOffsetMicros;
+        long divergedSeqno;
+        long sentPeerMessageCount;
+
+        private final ArrayDeque<byte[]> blockedPayloads = new ArrayDeque<>();
+        private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
+        private long counter;
+        private long decodedSeqno;
+        private long applyIdleNanos;
+
+        VirtualSite(int id, MemoryStore store) {
+            this.id = id;
+            this.store = store;
+        }
+
+        void setCutOff(boolean isCutOff) {
+            isInboundBlocked = isCutOff;
+            isOutboundBlocked = isCutOff;
+        }
+
+        /** Replaces the engine by one that resumes from the state at seqno. */
+        void restartAt(long seqno) {
+            engine.close();
+            runFor(Duration.ZERO);
+            store = store.copyAt(seqno);
+            startEngine();
+        }
+
+        /** Returns all rows at seqno, each with the seqno of its last write. */
+        List<String> dumpRows(long seqno) {
+            List<String> rows = new ArrayList<>();
+            try (Snapshot snapshot = store.copyAt(seqno).acquireSnapshot();
+                    Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+                while (cursor.next()) {
+                    HexFormat hex = HexFormat.of();
+                    rows.add(hex.formatHex(cursor.getKey()) + "=" + hex.formatHex(cursor.getValue()) + "@"
+                            + cursor.getSeqno());
+                }
+            }
+            return rows;
+        }
+
+        private void startEngine() {
+            engine = new Engine(
+                    EngineConfig.createDefault(id).withOracle(), store, this, this, random.split(), List.of());
+            decodedEntries.clear();
+            decodedSeqno = store.getPublishedSeqno();
+            engine.start();
+            pollOrder(engine);
+        }
+
+        @SuppressWarnings("ReferenceEquality") // The loop of a replaced engine ends.
+        private void pollOrder(Engine polledEngine) {
+            if (polledEngine != engine) {
+                return;
+            }
+            VirtualCluster.this.schedule(1_000_000, () -> pollOrder(polledEngine));
+            if (isWithoutSequencer) {
+                return;
+            }
+            while (!isOutboundBlocked && !blockedPayloads.isEmpty()) {
+                sendToSequencer(blockedPayloads.remove());
+            }
+            if (isInboundBlocked) {
+                return;
+            }
+            while (decodedSeqno - 1 < order.size() && getAgeNanos(decodedSeqno + 1) >= LINK_DELAY_NANOS) {
+                decodedEntries.add(
+                        engine.decodeEntry(getOrderedEntry(++decodedSeqno).entry()));
+            }
+            while (!decodedEntries.isEmpty() && applyIdleNanos <= nowNanos) {
+                long delayNanos = getAgeNanos(decodedEntries.element().getSeqno()) - 2 * LINK_DELAY_NANOS;
+                if (delayNanos < 0) {
+                    break;
+                }
+                DecodedEntry entry = decodedEntries.remove();
+                applyIdleNanos = Math.max(applyIdleNanos, nowNanos - 1_000_000)
+                        + entry.getMessages().size() * applyNanosPerMessage;
+                engine.prefetch(entry);
+                engine.applyEntry(entry);
+                engine.publish(delayNanos);
+            }
+        }
+
+        private OrderedEntry getOrderedEntry(long seqno) {
+            return order.get((int) seqno - 2);
+        }
+
+        private long getAgeNanos(long seqno) {
+            return nowNanos - getOrderedEntry(seqno).timeNanos();
+        }
+
+        private void sendToSequencer(byte[] payload) {
+            VirtualCluster.this.schedule(LINK_DELAY_NANOS + submitDelayNanos, () -> {
+                Entry entry =
+                        new Entry(order.size() + 2L, 0, 0, new Payload(id, INCARNATION, ++counter, false, payload));
+                order.add(new OrderedEntry(nowNanos, entry));
+                orderedByteCount += payload.length;
+            });
+        }
+
+        @Override
+        public void submit(byte[] payload) {
+            if (isOutboundBlocked || isWithoutSequencer || !blockedPayloads.isEmpty()) {
+                blockedPayloads.add(payload);
+            } else {
+                sendToSequencer(payload);
+            }
+        }
+
+        @Override
+        public void endEpoch() {
+            blockedPayloads.clear();
+        }
+
+        @Override
+        public void sendToPeer(int siteId, byte[] message) {
+            sentPeerMessageCount++;
+            if (!isOutboundBlocked && !getSite(siteId).isInboundBlocked && !getSite(siteId).dropsPeerMessages) {
+                VirtualCluster.this.schedule(
+                        LINK_DELAY_NANOS, () -> getSite(siteId).engine.handlePeerMessage(id, message));
+            }
+        }
+
+        @Override
+        public List<Cluster.Site> getSites() {
+            return sites.stream()
+                    .map(site -> new Cluster.Site(site.id, "site-" + site.id, "active", site.id == 1))
+                    .toList();
+        }
+
+        @Override
+        public boolean hasMajority() {
+            return !isInboundBlocked && !isOutboundBlocked;
+        }
+
+        @Override
+        public void reportDivergence(long seqno) {
+            divergedSeqno = seqno;
+        }
+
+        @Override
+        public long getNanoTime() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getWallClockMicros() {
+            return START_WALL_CLOCK_MICROS + wallClockOffsetMicros + nowNanos / 1000;
+        }
+
+        @Override
+        public void schedule(Runnable task, long delayNanos) {
+            VirtualCluster.this.schedule(delayNanos, task);
+        }
+    }
+}
