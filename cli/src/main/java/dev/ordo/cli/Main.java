@@ -13,6 +13,7 @@ import dev.ordo.cli.recovery.VerifyCommand;
 import dev.ordo.cli.site.InitCommand;
 import dev.ordo.cli.site.ServerCommand;
 import dev.ordo.cli.site.StatusCommand;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -43,6 +44,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Files, logs and SQL results must not depend on the host's digits, calendar or case rules.
+        Locale.setDefault(Locale.ROOT);
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -8,8 +8,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +60,30 @@ class MainTest {
         assertThat(errorOutput.toString()).contains(file + " already exists");
         assertThat(directory.toFile().list()).containsExactly(fileName);
         assertThat(file).hasContent("content");
+    }
+
+    @Test
+    void writesAsciiDigitsInAnArabicLocale() throws IOException, InterruptedException {
+        runInArabicLocale(
+                "cluster", "create", "--sites=1", "--data-dir=" + directory, "--base-port=" + FreePorts.findBasePort());
+        assertThat(runInArabicLocale(
+                        "server", "--config=" + directory.resolve("site-1/ordo.conf"), "--print-jvm-options"))
+                .containsPattern("-Xmx[0-9]+m");
+    }
+
+    private static String runInArabicLocale(String... arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Duser.language=ar",
+                "-Duser.country=EG",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        return output;
     }
 
     private void assertFailure(String arguments, int expectedExitCode, String expectedText) {

@@ -25,6 +25,7 @@ public final class PgServer implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     private final EventLoopGroup eventLoops;
+    private final EventLoopMonitor eventLoopMonitor;
     private final WorkerPool workers;
     private final ServerState state;
     private final Channel listener;
@@ -33,6 +34,7 @@ public final class PgServer implements AutoCloseable {
             throws IOException {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 config.ioThreadCount(), new DefaultThreadFactory("client-io"), NioIoHandler.newFactory());
+        eventLoopMonitor = new EventLoopMonitor(eventLoops);
         workers = new WorkerPool(config.workerThreadCount());
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
         var _ = eventLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
@@ -80,6 +82,11 @@ public final class PgServer implements AutoCloseable {
     /** Returns the bound address. */
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Returns the time since the most delayed event loop was seen running. Thread-safe. */
+    public Duration getHeartbeatAge() {
+        return eventLoopMonitor.getHeartbeatAge();
     }
 
     /** Returns the current counters. Thread-safe. */

@@ -45,7 +45,6 @@ final class Site implements SiteMonitor.Source {
     private static final int HOT_ROW_COUNT = 10;
     private static final int MIN_RETAINED_SEGMENTS = 4;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration STUCK_PROTOCOL_TIMEOUT = Duration.ofSeconds(10);
 
     private final RocksStore store;
     private final ProtocolThread protocolThread;
@@ -251,8 +250,16 @@ final class Site implements SiteMonitor.Source {
         return engine.getStatistics();
     }
 
-    boolean isLive() {
-        return protocolThread.getStatusAge().compareTo(STUCK_PROTOCOL_TIMEOUT) < 0;
+    /** Describes a thread that has made no progress for {@code timeout}, or returns null. */
+    @Nullable
+    String findStall(Duration timeout) {
+        if (protocolThread.getStatusAge().compareTo(timeout) > 0) {
+            return "the protocol thread is stuck";
+        }
+        if (clientListener.getHeartbeatAge().compareTo(timeout) > 0) {
+            return "a client event loop is stuck";
+        }
+        return null;
     }
 
     /** Hands over the sequencer role, and ends each client's session between its transactions. */

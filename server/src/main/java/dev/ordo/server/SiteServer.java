@@ -71,7 +71,7 @@ public final class SiteServer implements AutoCloseable {
                 configuration.getSecurityFiles(),
                 this::getStatus,
                 this::getHotRows,
-                this::isLive,
+                this::findStall,
                 metrics.getRegistry());
         serverCloser.register(adminServer::close);
     }
@@ -186,9 +186,12 @@ public final class SiteServer implements AutoCloseable {
         return current == null ? List.of() : current.getHotRows();
     }
 
-    private boolean isLive() {
+    private @Nullable String findStall(Duration timeout) {
+        if (failure.isDone()) {
+            return "the site has failed";
+        }
         Site current = site;
-        return !failure.isDone() && (current == null || current.isLive());
+        return current == null ? null : current.findStall(timeout);
     }
 
     /**

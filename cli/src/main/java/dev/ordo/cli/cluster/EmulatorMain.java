@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ public final class EmulatorMain {
 
     /** Takes the cluster's directory as its argument, and runs until that is deleted. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        Locale.setDefault(Locale.ROOT);
         Path directory = Path.of(arguments[0]);
         Path networkFile = directory.resolve(NETWORK_FILE);
         ClusterLayout layout = JsonFiles.read(directory.resolve(LocalCluster.LAYOUT_FILE), ClusterLayout.class);

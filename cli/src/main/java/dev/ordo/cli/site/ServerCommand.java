@@ -4,6 +4,8 @@ import dev.ordo.server.SiteServer;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -33,14 +35,28 @@ public final class ServerCommand implements Callable<Integer> {
             configuration.getJvmOptions().forEach(System.out::println);
             return 0;
         }
+
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         HeapPrefaulter.startThreads(
                 configuration.getPrefaultedHeapBytes(), Math.ceilDiv(configuration.getCpuCount(), 2));
-        SiteServer server = SiteServer.start(configuration);
+        SiteServer server = startSite(configuration);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> server.handleFailure(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(server, configuration), "ordo-shutdown"));
         haltProcess(server.getFailure().join());
         return FAILURE_EXIT_CODE;
+    }
+
+    private static SiteServer startSite(SiteConfiguration configuration) throws IOException {
+        PrintStream standardError = System.err;
+        // The site's threads must not wait for the reader of the log.
+        System.setErr(new PrintStream(new NonBlockingOutputStream(standardError), false, StandardCharsets.UTF_8));
+        try {
+            return SiteServer.start(configuration);
+        } catch (IOException | RuntimeException exception) {
+            System.err.close();
+            System.setErr(standardError);
+            throw exception;
+        }
     }
 
     private static void shutDown(SiteServer server, SiteConfiguration configuration) {
@@ -51,6 +67,7 @@ public final class ServerCommand implements Callable<Integer> {
             haltProcess(exception);
         }
         LOGGER.info("The site has stopped");
+        System.err.close();
         Runtime.getRuntime().halt(0);
     }
 
@@ -58,6 +75,7 @@ public final class ServerCommand implements Callable<Integer> {
     private static void haltProcess(Throwable failure) {
         try {
             LOGGER.error("The site has failed and exits; a restart recovers from the log", failure);
+            System.err.close();
         } finally {
             Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
         }

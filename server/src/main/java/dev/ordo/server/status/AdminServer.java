@@ -20,10 +20,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class AdminServer implements AutoCloseable {
     public static final String USER = "monitor";
     private static final String TEXT = "text/plain; charset=utf-8";
+    private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(10);
 
     static {
         // The JDK's server has no other way to bound its connections, and with them its threads.
@@ -49,7 +52,7 @@ public final class AdminServer implements AutoCloseable {
 
     private final Supplier<SiteStatus> status;
     private final Supplier<List<HotRow>> hotRows;
-    private final BooleanSupplier isLive;
+    private final Function<Duration, @Nullable String> stallFinder;
     private final PrometheusRegistry registry;
     private final boolean isLoopback;
     private final HttpServer server;
@@ -58,18 +61,22 @@ public final class AdminServer implements AutoCloseable {
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("ordo-http").factory());
 
-    /** Binds {@code address} and starts to serve. */
+    /**
+     * Binds {@code address} and starts to serve.
+     *
+     * @param stallFinder describes a thread that has made no progress for the given time, or returns null
+     */
     public AdminServer(
             InetSocketAddress address,
             SecurityFiles files,
             Supplier<SiteStatus> status,
             Supplier<List<HotRow>> hotRows,
-            BooleanSupplier isLive,
+            Function<Duration, @Nullable String> stallFinder,
             PrometheusRegistry registry)
             throws IOException {
         this.status = status;
         this.hotRows = hotRows;
-        this.isLive = isLive;
+        this.stallFinder = stallFinder;
         this.registry = registry;
         isLoopback = address.getAddress().isLoopbackAddress();
         server = isLoopback ? HttpServer.create() : createHttpsServer(files);
@@ -134,11 +141,16 @@ public final class AdminServer implements AutoCloseable {
             return Response.createText(403, "the Host header must be localhost or an IP address");
         }
         return switch (exchange.getRequestURI().getPath()) {
-            case "/health/live" ->
-                isLive.getAsBoolean() ? Response.createText(200, "live") : Response.createText(503, "stuck");
+            case "/health/live" -> {
+                String stall = stallFinder.apply(LIVENESS_TIMEOUT);
+                yield stall == null ? Response.createText(200, "live") : Response.createText(503, stall);
+            }
             case "/health/ready" -> {
+                String stall = stallFinder.apply(READINESS_TIMEOUT);
                 SiteState state = status.get().state();
-                yield Response.createText(state == SiteState.ACTIVE ? 200 : 503, state.getLabel());
+                yield stall == null
+                        ? Response.createText(state == SiteState.ACTIVE ? 200 : 503, state.getLabel())
+                        : Response.createText(503, stall);
             }
             case "/status" -> new Response(200, "application/json", StatusJson.encode(status.get()));
             case "/hot-rows" -> new Response(200, "application/json", StatusJson.encode(listHotRows(exchange)));

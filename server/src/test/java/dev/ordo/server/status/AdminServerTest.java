@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 class AdminServerTest {
     @TempDir
     Path directory;
+
+    private volatile Duration stallDuration = Duration.ZERO;
 
     @Test
     void loopbackPortIsReadOnlyAndRefusesForeignHostNames() throws IOException {
@@ -59,13 +62,28 @@ class AdminServerTest {
         }
     }
 
-    private static AdminServer startServer(SiteConfiguration configuration) throws IOException {
+    @Test
+    void stuckThreadFailsReadinessBeforeLiveness() throws IOException {
+        SiteConfiguration configuration = new TestSites(directory, 1, Map.of()).getConfiguration(1);
+        try (AdminServer server = startServer(configuration)) {
+            stallDuration = Duration.ofSeconds(4);
+            assertThat(sendRequest(configuration, "GET /health/ready", "localhost"))
+                    .contains(" 503 ", "a thread is stuck");
+            assertThat(sendRequest(configuration, "GET /health/live", "localhost"))
+                    .contains(" 200 ");
+            stallDuration = Duration.ofSeconds(11);
+            assertThat(sendRequest(configuration, "GET /health/live", "localhost"))
+                    .contains(" 503 ", "a thread is stuck");
+        }
+    }
+
+    private AdminServer startServer(SiteConfiguration configuration) throws IOException {
         return new AdminServer(
                 configuration.getAdminListenAddress(),
                 configuration.getSecurityFiles(),
                 () -> SiteStatus.createStarting(1, "site1"),
                 () -> List.of(new HotRow("seats", "(id)=(42)", 1, 0, 0)),
-                () -> true,
+                timeout -> stallDuration.compareTo(timeout) > 0 ? "a thread is stuck" : null,
                 new PrometheusRegistry());
     }
 

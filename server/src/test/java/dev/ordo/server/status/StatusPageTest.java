@@ -49,7 +49,7 @@ class StatusPageTest {
                 configuration.getSecurityFiles(),
                 () -> status,
                 () -> List.of(new HotRow("seats", "<img src=x>", 5, 1, 1)),
-                () -> true,
+                _ -> null,
                 new PrometheusRegistry())) {
             Process browser = new ProcessBuilder(
                             CHROMIUM.toString(),
