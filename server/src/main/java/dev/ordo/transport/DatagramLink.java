@@ -28,6 +28,7 @@ final class DatagramLink {
     private @Nullable DatagramCipher receiveCipher;
     private @Nullable InetSocketAddress peerAddress;
     private long nextPacketNumber;
+    private long flushNanos;
     private long nextFeedbackNanos;
     private long highestReceivedNumber = -1;
     private long missingCount;
@@ -68,6 +69,7 @@ final class DatagramLink {
 
     /** Sends the queued messages, and the parity and the feedback when they are due. */
     void flush(long nowNanos) {
+        flushNanos = nowNanos;
         if (batch.position() > 0) {
             encoder.encodeBatch(batch.array(), batch.position(), policy.needsParity(nowNanos), nowNanos);
             batch.clear();
@@ -85,6 +87,7 @@ final class DatagramLink {
 
     private void sendBody(byte[] body) {
         if (peerAddress != null) {
+            policy.recordSent(nextPacketNumber, flushNanos);
             byte[] datagram = sendCipher.encryptBody(localId, nextPacketNumber++, body);
             counters.sentBytes.add(datagram.length);
             counters.sentDatagramCount.increment();

@@ -5,8 +5,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides, from the receiver's feedback, whether messages to one peer travel as datagrams and with parity.
  *
- * <p>Datagrams have no congestion control. They are used only up to a fixed rate, and only while nearly all of them
- * arrive. Everything else takes TCP, so a blocked, congested or overloaded path behaves as it would without them.
+ * <p>It is a circuit breaker. Datagrams are used only up to a fixed rate, and only while the path shows neither a standing
+ * queue nor heavy loss. Everything else takes TCP, whose congestion control shares the path with other traffic. The
+ * feedback datagrams keep probing meanwhile, and the suspension lasts until they have seen no congestion for a while.
  */
 final class DatagramPolicy {
     static final long FEEDBACK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -18,9 +19,11 @@ final class DatagramPolicy {
     private static final long PARITY_DURATION_NANOS = TimeUnit.MINUTES.toNanos(5);
     private static final int LOSS_SAMPLE_PACKETS = 256;
     private static final int MAX_LOSSES_PER_SAMPLE = 12;
+    private static final int MAX_CONSECUTIVE_PROBE_LOSSES = 1;
     private static final long MAX_BYTES_PER_SECOND = 2_500_000;
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    private final PathQueueDetector queueDetector;
     private long progressDeadlineNanos;
     private long resumptionNanos;
     private long suspensionNanos = MIN_SUSPENSION_NANOS;
@@ -37,6 +40,11 @@ final class DatagramPolicy {
         resumptionNanos = nowNanos;
         parityDeadlineNanos = nowNanos;
         budgetNanos = nowNanos;
+        queueDetector = new PathQueueDetector(nowNanos);
+    }
+
+    void recordSent(long packetNumber, long nowNanos) {
+        queueDetector.recordSent(packetNumber, nowNanos);
     }
 
     /** Handles the receiver's totals: the highest packet number that it saw, and how many below that it lacks. */
@@ -50,7 +58,12 @@ final class DatagramPolicy {
         if (sampleLossCount > 0) {
             parityDeadlineNanos = nowNanos + PARITY_DURATION_NANOS;
         }
-        if (sampleLossCount > MAX_LOSSES_PER_SAMPLE && nowNanos - resumptionNanos >= 0) {
+        boolean hasQueue = queueDetector.recordAcknowledged(packetNumber, nowNanos);
+        if (nowNanos - resumptionNanos < 0) {
+            if (hasQueue || sampleLossCount > MAX_CONSECUTIVE_PROBE_LOSSES) {
+                resumptionNanos += Math.max(0, nowNanos + MIN_SUSPENSION_NANOS - resumptionNanos);
+            }
+        } else if (hasQueue || sampleLossCount > MAX_LOSSES_PER_SAMPLE) {
             boolean isRepeated = nowNanos - resumptionNanos < MIN_SUSPENSION_NANOS;
             suspensionNanos = isRepeated ? Math.min(2 * suspensionNanos, MAX_SUSPENSION_NANOS) : MIN_SUSPENSION_NANOS;
             resumptionNanos = nowNanos + suspensionNanos;

@@ -17,8 +17,8 @@ final class FragmentEncoder {
     static final byte PARITY = 1;
     static final int PROTECTED_OFFSET = 1 + Long.BYTES;
     static final int DATA_OFFSET = PROTECTED_OFFSET + 4;
-    /** With all headers a datagram has 1,387 bytes over IPv6, which passes common tunnels unfragmented. */
-    static final int MAX_DATA_BYTES = 1300;
+    /** With all headers, a parity has 1,280 bytes over IPv6, the least MTU that any IPv6 path must carry. */
+    static final int MAX_DATA_BYTES = 1193;
 
     static final int MAX_BATCH_BYTES = 32 * MAX_DATA_BYTES;
     private static final int MAX_GROUP_SIZE = 8;

@@ -98,6 +98,41 @@ class DatagramLinkTest {
     }
 
     @Test
+    void fitsTheMinimumMtuOfIpv6() {
+        DatagramCipher cipher = new DatagramCipher(DatagramPort.generateSecret());
+        List<Integer> packetSizes = new ArrayList<>();
+        int ipAndUdpHeaderBytes = 40 + 8;
+        new FragmentEncoder(body ->
+                        packetSizes.add(ipAndUdpHeaderBytes + cipher.encryptBody(1, packetSizes.size(), body).length))
+                .encodeBatch(new byte[FragmentEncoder.MAX_BATCH_BYTES], FragmentEncoder.MAX_BATCH_BYTES, true, 0);
+
+        assertThat(Collections.max(packetSizes)).isEqualTo(1280);
+    }
+
+    @Test
+    void policyYieldsToTcpWhileAQueueIsStanding() {
+        DatagramPolicy policy = new DatagramPolicy(0);
+        assertThat(exchangePackets(policy, 0, 10, 50)).isTrue();
+        assertThat(exchangePackets(policy, 10, 14, 190)).as("after a short pause").isTrue();
+        assertThat(exchangePackets(policy, 14, 30, 110)).as("with jitter").isTrue();
+        assertThat(exchangePackets(policy, 30, 38, 150)).as("at the onset").isFalse();
+        assertThat(exchangePackets(policy, 38, 100, 150)).as("12 s later").isFalse();
+        assertThat(exchangePackets(policy, 100, 111, 50)).as("2 s after its end").isTrue();
+    }
+
+    /** Sends a packet every 200 ms, and returns whether datagrams are in use after the last one's feedback. */
+    private static boolean exchangePackets(
+            DatagramPolicy policy, long firstNumber, long endNumber, long roundTripMillis) {
+        long nowNanos = 0;
+        for (long number = firstNumber; number < endNumber; number++) {
+            policy.recordSent(number, number * 200 * MILLISECOND);
+            nowNanos = (number * 200 + roundTripMillis) * MILLISECOND;
+            policy.handleFeedback(number, 0, nowNanos);
+        }
+        return policy.admitMessage(100, nowNanos);
+    }
+
+    @Test
     void policyUsesDatagramsOnlyWhileTheyArrive() {
         DatagramPolicy policy = new DatagramPolicy(0);
         assertThat(policy.admitMessage(100, 0)).as("before any feedback").isFalse();
