@@ -3,7 +3,7 @@ package dev.ordo.broadcast;
 /**
  * Lengthens the intervals between batches and between seqno assignments under heavy load. Each interval costs every site
  * an fsync, packets and wake-ups, and on a busy machine the wait for the CPU exceeds what a short interval saves. All
- * sites see the same stream, so they choose about the same factor.
+ * sites see the same stream, so they choose about the same factor. Congested links lengthen the intervals further.
  */
 final class BatchPacing {
     private static final int MAX_FACTOR = 4;
@@ -14,6 +14,7 @@ final class BatchPacing {
     /** An interval is lengthened to at most this fraction of the sequencer's commit latency, so never on a local network. */
     private static final int LATENCY_DIVISOR = 16;
 
+    private static final long MIN_UNIT_NANOS = 1_000_000;
     private static final long SAMPLE_NANOS = 200_000_000;
 
     private final LocalSite site;
@@ -32,7 +33,8 @@ final class BatchPacing {
     }
 
     int getFactor() {
-        return factor;
+        return (int) Math.max(
+                factor, site.getCongestedIntervalNanos() / Math.max(MIN_UNIT_NANOS, site.settings.coalescingNanos()));
     }
 
     void runTimers(int sequencerId) {

@@ -144,10 +144,10 @@ final class Follower {
         long lastSeqno = log.getLastSeqno();
         for (Map.Entry<Long, BufferedOrder> buffered :
                 orders.tailMap(requestedSeqno, false).entrySet()) {
-            long remainingNanos = fetcher.timeoutNanos
+            long remainingNanos = fetcher.getTimeoutNanos()
                     - site.getNanosSince(buffered.getValue().receivedNanos());
             if (remainingNanos > 0 || missingPayloads.size() >= PayloadFetcher.MAX_REQUESTED_PAYLOADS) {
-                delayNanos = remainingNanos > 0 ? remainingNanos : fetcher.timeoutNanos;
+                delayNanos = remainingNanos > 0 ? remainingNanos : fetcher.getTimeoutNanos();
                 break;
             }
             long seqno = buffered.getKey();
@@ -161,7 +161,8 @@ final class Follower {
         if (!missingPayloads.isEmpty() && election.getSequencerId() != 0) {
             Peer asked = fetcher.requestPayloads(missingPayloads, election.getSequencerId());
             if (asked.id != election.getSequencerId()) {
-                long deadlineNanos = site.getNowNanos() + asked.estimateRoundTripNanos() + 4 * fetcher.timeoutNanos;
+                long deadlineNanos =
+                        site.getNowNanos() + asked.estimateRoundTripNanos() + 4 * fetcher.getTimeoutNanos();
                 nearRequests.add(new NearRequest(missingPayloads, asked, deadlineNanos));
             }
         }

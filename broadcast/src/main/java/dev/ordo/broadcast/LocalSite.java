@@ -13,6 +13,7 @@ final class LocalSite {
     final BroadcastSettings settings;
     final long failureTimeoutNanos;
     final RandomGenerator random;
+    final QueueDelay queueDelay;
 
     long viewChangeCount;
     long resubmittedPayloadCount;
@@ -32,6 +33,7 @@ final class LocalSite {
         this.failureTimeoutNanos = settings.failureTimeoutNanos();
         this.nanoClock = nanoClock;
         this.random = random;
+        this.queueDelay = new QueueDelay(failureTimeoutNanos);
         this.incarnation = random.nextLong() | 1;
         this.startClockNanos = nanoClock.getAsLong();
     }
@@ -59,6 +61,14 @@ final class LocalSite {
     /** Returns whether less than the failure timeout has passed since {@code timeNanos}. */
     boolean isRecent(long timeNanos) {
         return nowNanos - timeNanos < failureTimeoutNanos;
+    }
+
+    /**
+     * Returns the least interval between batches, seqno assignments and acks that the links' queues call for. Their headers
+     * would otherwise fill a slow link.
+     */
+    long getCongestedIntervalNanos() {
+        return Math.min(queueDelay.getNanos() / 4, failureTimeoutNanos / 16);
     }
 
     /** Returns the time since start-up, pauses included, for measuring round trips. */

@@ -97,7 +97,8 @@ final class LogRepair {
             target = bestPosition;
             targetNanos = site.getNowNanos();
         }
-        long maxLagNanos = isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4;
+        long maxLagNanos =
+                (isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4) + site.queueDelay.getNanos();
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
             startRepair();
         } else {

@@ -126,7 +126,8 @@ final class Outbox {
                         - delays.estimateDelayNanos(sequencerId, site.id, peer.id));
             }
             links[peer.id].payloadIntervalNanos = computeIntervalNanos(payloadSlackNanos);
-            links[peer.id].ackIntervalNanos = computeIntervalNanos(ackSlackNanos);
+            links[peer.id].ackIntervalNanos =
+                    Math.max(computeIntervalNanos(ackSlackNanos), site.getCongestedIntervalNanos());
         }
     }
 

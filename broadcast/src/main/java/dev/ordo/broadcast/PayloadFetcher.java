@@ -8,16 +8,17 @@ import java.util.List;
 final class PayloadFetcher {
     static final int MAX_REQUESTED_PAYLOADS = 256;
 
-    /** How long a payload may be late before it is requested. */
-    final long timeoutNanos;
-
     private final LocalSite site;
     private final Peers peers;
 
     PayloadFetcher(LocalSite site, Peers peers) {
         this.site = site;
         this.peers = peers;
-        this.timeoutNanos = site.failureTimeoutNanos / 80;
+    }
+
+    /** Returns how long a payload may be late before it is requested. A copy of a queued one would lengthen the queues. */
+    long getTimeoutNanos() {
+        return site.failureTimeoutNanos / 80 + site.queueDelay.getNanos();
     }
 
     /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. Returns whom it asked. */

@@ -102,7 +102,8 @@ final class Sequencer {
     /** A lost payload holds up all later ones of its origin, which resubmits it only after the failure timeout. */
     private void requestLostPayloads() {
         for (PayloadPool.OriginQueue queue : pool.getQueues()) {
-            List<PayloadId> ids = queue.takeOverdueGap(log.getLastState(), site.getNowNanos(), fetcher.timeoutNanos);
+            List<PayloadId> ids =
+                    queue.takeOverdueGap(log.getLastState(), site.getNowNanos(), fetcher.getTimeoutNanos());
             if (!ids.isEmpty() && ids.getFirst().originSiteId() != site.id) {
                 fetcher.requestPayloads(
                         ids.stream().map(id -> new MissingPayload(0, id)).toList(),

@@ -15,6 +15,8 @@ final class Submissions {
 
     private static final int MAX_BACKOFF_FACTOR = 3;
 
+    private record SentPayload(Payload payload, long sentNanos) {}
+
     private final LocalSite site;
     private final Peers peers;
     private final Outbox outbox;
@@ -22,7 +24,7 @@ final class Submissions {
     private final PayloadPool pool;
     private final Election election;
     private final ArrayDeque<Payload> unsentPayloads = new ArrayDeque<>();
-    private final ArrayDeque<Payload> sentPayloads = new ArrayDeque<>();
+    private final ArrayDeque<SentPayload> sentPayloads = new ArrayDeque<>();
     private long unsentBytes;
     private long sentBytes;
     private long lastCounter;
@@ -80,8 +82,10 @@ final class Submissions {
             return;
         }
         long stableCounter = stableState.getCounter(site.id);
-        while (!sentPayloads.isEmpty() && sentPayloads.getFirst().counter() <= stableCounter) {
-            sentBytes -= Entry.estimateBytes(sentPayloads.removeFirst());
+        while (!sentPayloads.isEmpty() && sentPayloads.getFirst().payload().counter() <= stableCounter) {
+            SentPayload stable = sentPayloads.removeFirst();
+            sentBytes -= Entry.estimateBytes(stable.payload());
+            site.queueDelay.recordStable(stable.sentNanos(), site.getNowNanos());
         }
         while (!unsentPayloads.isEmpty()) {
             int byteCount = Entry.estimateBytes(unsentPayloads.getFirst());
@@ -91,7 +95,7 @@ final class Submissions {
             Payload payload = unsentPayloads.removeFirst();
             unsentBytes -= byteCount;
             sentBytes += byteCount;
-            sentPayloads.addLast(payload);
+            sentPayloads.addLast(new SentPayload(payload, site.getNowNanos()));
             send(
                     payload,
                     site.settings.relayPayloads() ? SiteSet.of(election.getSequencerId()) : log.getRecipientSet());
@@ -106,6 +110,9 @@ final class Submissions {
         long routeChangedNanos =
                 election.getRole() == Role.SEQUENCER ? 0 : peers.get(election.getSequencerId()).routeChangedNanos;
         boolean isNewRoute = resubmittedView != election.getView() || resubmittedRouteNanos != routeChangedNanos;
+        if (resubmittedView != election.getView()) {
+            site.queueDelay.resetBase(site.getNowNanos());
+        }
         resubmittedRouteNanos = routeChangedNanos;
         resubmittedView = election.getView();
         long previousCounter = orderedCounter;
@@ -113,7 +120,7 @@ final class Submissions {
         orderedCounter = Math.max(log.getLastState().getCounter(site.id), pool.getOrderedCounter(site.id));
 
         if (sentPayloads.isEmpty()
-                || sentPayloads.getLast().counter() <= orderedCounter
+                || sentPayloads.getLast().payload().counter() <= orderedCounter
                 || orderedCounter != previousCounter) {
             progressNanos = site.getNowNanos();
             timeoutCount = 0;
@@ -122,6 +129,7 @@ final class Submissions {
             return;
         }
         List<Payload> unorderedPayloads = sentPayloads.stream()
+                .map(SentPayload::payload)
                 .filter(payload -> payload.counter() > orderedCounter)
                 .toList();
         if (isNewRoute || site.getNanosSince(progressNanos) >= computeTimeoutNanos(unorderedPayloads.getFirst())) {
@@ -137,6 +145,7 @@ final class Submissions {
     private long computeTimeoutNanos(Payload payload) {
         long byteCount = payload.data().length;
         return site.failureTimeoutNanos * Math.min(1 + timeoutCount, MAX_BACKOFF_FACTOR)
+                + site.queueDelay.getNanos()
                 + byteCount * TRANSFER_NANOS_PER_BYTE
                 + Math.min(byteCount * SLOW_TRANSFER_NANOS_PER_BYTE, SLOW_TRANSFER_TIMEOUTS * site.failureTimeoutNanos);
     }

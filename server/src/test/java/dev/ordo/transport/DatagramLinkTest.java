@@ -113,11 +113,15 @@ class DatagramLinkTest {
     void policyYieldsToTcpWhileAQueueIsStanding() {
         DatagramPolicy policy = new DatagramPolicy(0);
         assertThat(exchangePackets(policy, 0, 10, 50)).isTrue();
-        assertThat(exchangePackets(policy, 10, 14, 190)).as("after a short pause").isTrue();
+        assertThat(exchangePackets(policy, 10, 14, 190))
+                .as("after a short pause")
+                .isTrue();
         assertThat(exchangePackets(policy, 14, 30, 110)).as("with jitter").isTrue();
         assertThat(exchangePackets(policy, 30, 38, 150)).as("at the onset").isFalse();
         assertThat(exchangePackets(policy, 38, 100, 150)).as("12 s later").isFalse();
-        assertThat(exchangePackets(policy, 100, 111, 50)).as("2 s after its end").isTrue();
+        assertThat(exchangePackets(policy, 100, 111, 50))
+                .as("2 s after its end")
+                .isTrue();
     }
 
     /** Sends a packet every 200 ms, and returns whether datagrams are in use after the last one's feedback. */

@@ -1,0 +1,52 @@
+package dev.ordo.broadcast;
+
+/**
+ * Estimates how long payloads queue on the links: the standing excess of this site's latency from sending to stability
+ * over its minimum in the view. It is 0 on a healthy network.
+ */
+final class QueueDelay {
+    private final long sampleNanos;
+    private final long maxDelayNanos;
+    /** An excess up to this is left to jitter and to the loss of a near peer. */
+    private final long toleranceNanos;
+
+    private long resetNanos;
+    private long baseLatencyNanos = Long.MAX_VALUE;
+    private long sampleStartNanos;
+    private long sampleMinimumNanos = Long.MAX_VALUE;
+    private long delayNanos;
+
+    QueueDelay(long failureTimeoutNanos) {
+        maxDelayNanos = failureTimeoutNanos;
+        sampleNanos = failureTimeoutNanos / 4;
+        toleranceNanos = failureTimeoutNanos / 8;
+    }
+
+    long getNanos() {
+        return delayNanos;
+    }
+
+    /** Forgets the minimum, and the payloads that were sent so far, because the sequencer has changed. */
+    void resetBase(long nowNanos) {
+        resetNanos = nowNanos;
+        baseLatencyNanos = Long.MAX_VALUE;
+        sampleMinimumNanos = Long.MAX_VALUE;
+    }
+
+    void recordStable(long sentNanos, long nowNanos) {
+        if (sentNanos < resetNanos) {
+            return;
+        }
+        if (sampleMinimumNanos == Long.MAX_VALUE) {
+            sampleStartNanos = nowNanos;
+        }
+        baseLatencyNanos = Math.min(baseLatencyNanos, nowNanos - sentNanos);
+        sampleMinimumNanos = Math.min(sampleMinimumNanos, nowNanos - sentNanos);
+        if (nowNanos - sampleStartNanos >= sampleNanos) {
+            // It falls gradually, because a controlled queue empties for moments.
+            delayNanos = Math.clamp(
+                    sampleMinimumNanos - baseLatencyNanos - toleranceNanos, delayNanos * 3 / 4, maxDelayNanos);
+            sampleMinimumNanos = Long.MAX_VALUE;
+        }
+    }
+}
