@@ -93,7 +93,7 @@ public final class Broadcast {
         sequencer = new Sequencer(site, peers, log, disk, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
         stability = new Stability(site, peers, log, disk, election, outbox);
-        rejoining = new Rejoining(site, peers, log, disk, election);
+        rejoining = new Rejoining(site, peers, log, disk, election, recoveredLog.pastIncarnations);
         repair = new LogRepair(site, peers, log, disk, election, delivery);
         logServer = new LogServer(site, peers, log, disk, pool, election);
         placement = new Placement(site, peers, log, disk, election, sequencer);

@@ -44,9 +44,13 @@ final class Delivery {
     }
 
     void requireStateTransfer(String reason) {
+        requireStateTransfer(reason, false);
+    }
+
+    void requireStateTransfer(String reason, boolean hasLostEntries) {
         if (!isTransferRequired) {
             isTransferRequired = true;
-            listener.requireStateTransfer(reason);
+            listener.requireStateTransfer(reason, hasLostEntries);
         }
     }
 

@@ -22,6 +22,8 @@ public interface DeliveryListener {
      * Reports that no peer's log can bring this site up to date. The caller obtains a checkpoint and calls
      * {@link Broadcast#beginStateTransfer}. It may be called again during a transfer, when the peers' logs have moved
      * past the checkpoint; a newer checkpoint is then required.
+     *
+     * @param hasLostEntries whether the applied state holds entries that the order has lost. The caller must keep that state
      */
-    void requireStateTransfer(String reason);
+    void requireStateTransfer(String reason, boolean hasLostEntries);
 }

@@ -85,7 +85,7 @@ final class Heartbeats {
             return false;
         }
         SiteReport report = heartbeat.report();
-        rejoining.handleHeartbeat(heartbeat);
+        rejoining.handleHeartbeat(peer.id, heartbeat);
         election.handleStanding(peer, report.standing());
         peer.recordAck(report.ack());
         stability.handleStablePosition(peer, report.stablePosition());
@@ -128,10 +128,21 @@ final class Heartbeats {
         for (Peer peer : peers.getAll()) {
             if (SiteSet.contains(log.getRecipientSet(), peer.id) || peer.isAlive()) {
                 Heartbeat heartbeat = new Heartbeat(
-                        site.incarnation, site.getElapsedNanos(), report, peer.createEcho(), peer.ack, peer.voteView);
+                        site.incarnation,
+                        site.getElapsedNanos(),
+                        report,
+                        peer.createEcho(),
+                        peer.ack,
+                        getSeenVoteView(peer),
+                        log.getLastState().getIncarnation(peer.id));
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }
+    }
+
+    /** A candidate's own vote is durable before it requests others, so this site's vote on disk is evidence too. */
+    private long getSeenVoteView(Peer peer) {
+        return election.getVote().candidateSiteId() == peer.id ? election.getView() : peer.voteView;
     }
 
     /** A removed site gets no more entries, so it may learn of its removal only from a peer that is further on. */

@@ -223,8 +223,8 @@ final class LogRepair {
             if (!canServe(peer) || !peer.lastPosition.isAfter(log.getLastPosition())) {
                 continue;
             }
-            if (isOfLaterGeneration(peer.lastPosition.view()) && peer.lastPosition.seqno() <= log.getStableSeqno()) {
-                reportDivergence();
+            if (isStableInLaterView(peer) && peer.report.stablePosition().seqno() <= log.getStableSeqno()) {
+                reportLostEntries(peer);
                 return;
             }
             if (peer.report.firstSeqno() > getFirstNeededSeqno(peer)
@@ -300,8 +300,9 @@ final class LogRepair {
             }
             if (result == ReplicatedLog.OfferResult.CONFLICTS_WITH_STABLE) {
                 avoid(peer);
-                if (isOfLaterGeneration(response.lastView())) {
-                    reportDivergence();
+                if (isStableInLaterView(peer)
+                        && response.lastView() >= peer.report.stablePosition().view()) {
+                    reportLostEntries(peer);
                 }
                 return false;
             }
@@ -316,13 +317,18 @@ final class LogRepair {
         cancel();
     }
 
-    private boolean isOfLaterGeneration(long view) {
-        return LogPosition.getGeneration(view)
-                > LogPosition.getGeneration(log.getStableState().getView());
+    private boolean isStableInLaterView(Peer peer) {
+        return peer.report.stablePosition().view() > log.getStableState().getView();
     }
 
-    private void reportDivergence() {
-        delivery.requireStateTransfer(
-                "a forced reconfiguration dropped entries up to stableSeqno=" + log.getStableSeqno());
+    /** Waits until the stable entries are applied, so that the state that the site keeps has all of them. */
+    private void reportLostEntries(Peer peer) {
+        if (delivery.awaitsState() || delivery.getAppliedSeqno() == log.getStableSeqno()) {
+            delivery.requireStateTransfer(
+                    ("the history of peerId=%d lacks entries that were stable here, up to stableSeqno=%d;"
+                                    + " the cause is a forced reconfiguration or a rolled-back disk")
+                            .formatted(peer.id, log.getStableSeqno()),
+                    true);
+        }
     }
 }

@@ -100,12 +100,16 @@ final class Membership {
 
     private void promoteSite() {
         for (Configuration.Site member : log.getConfiguration().sites()) {
-            if (!member.isVoter() && canChangeConfiguration() && placement.isCurrent(peers.get(member.id()))) {
+            if (!member.isVoter() && canChangeConfiguration() && hasCaughtUp(peers.get(member.id()))) {
                 Configuration.Site voter = new Configuration.Site(member.id(), true, member.descriptor());
                 sequencer.order(log.getConfiguration().replaceSite(voter));
                 return;
             }
         }
+    }
+
+    private boolean hasCaughtUp(Peer peer) {
+        return placement.isCurrent(peer) && peer.getStanding().participation() == BroadcastStatus.Participation.ACTIVE;
     }
 
     private boolean canChangeConfiguration() {

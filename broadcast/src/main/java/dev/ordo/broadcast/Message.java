@@ -10,10 +10,17 @@ sealed interface Message {
      * @param sentNanos the sender's elapsed time, which orders the heartbeats of one incarnation
      * @param echo of the latest heartbeat that came from the destination, by any route
      * @param seenAck the highest ack that the sender has had from any incarnation of the destination
-     * @param seenVoteView the highest view in which the sender has had a vote from it
+     * @param seenVoteView the highest view in which the sender knows it to have voted
+     * @param seenIncarnation its last incarnation in the sender's log, or 0
      */
     record Heartbeat(
-            long incarnation, long sentNanos, SiteReport report, Echo echo, LogPosition seenAck, long seenVoteView)
+            long incarnation,
+            long sentNanos,
+            SiteReport report,
+            Echo echo,
+            LogPosition seenAck,
+            long seenVoteView,
+            long seenIncarnation)
             implements Message {}
 
     /** A heartbeat's identity, and how long its receiver held it before this reply. */

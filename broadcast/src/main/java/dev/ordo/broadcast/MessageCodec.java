@@ -167,7 +167,7 @@ final class MessageCodec {
         Echo echo = heartbeat.echo();
         writer.writeLong(echo.incarnation()).writeVarLong(echo.sentNanos()).writeVarLong(echo.heldNanos());
         writePosition(writer, heartbeat.seenAck());
-        writer.writeVarLong(heartbeat.seenVoteView());
+        writer.writeVarLong(heartbeat.seenVoteView()).writeLong(heartbeat.seenIncarnation());
     }
 
     private static Heartbeat readHeartbeat(WireReader reader) {
@@ -177,7 +177,8 @@ final class MessageCodec {
                 readReport(reader),
                 new Echo(reader.readLong(), reader.readVarLong(), reader.readVarLong()),
                 readPosition(reader),
-                reader.readVarLong());
+                reader.readVarLong(),
+                reader.hasRemaining() ? reader.readLong() : 0);
     }
 
     private static void writeReport(WireWriter writer, SiteReport report) {

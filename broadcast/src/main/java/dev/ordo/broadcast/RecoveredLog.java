@@ -1,6 +1,9 @@
 package dev.ordo.broadcast;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a starting site found on its disk. Create it with one of the three factories, then {@link #add} the log's
@@ -14,6 +17,10 @@ public final class RecoveredLog {
     final ArrayDeque<Entry> unstableEntries = new ArrayDeque<>();
     /** The seqno of the first entry on disk, or 0 if no entry on disk continues the base. */
     long firstSeqno;
+
+    /** The site's recent incarnations, or null if the disk has no record of them. */
+    @Nullable
+    Set<Long> pastIncarnations;
 
     private final long baseView;
     private long lowestAddedSeqno;
@@ -48,6 +55,26 @@ public final class RecoveredLog {
         return new RecoveredLog(OrderState.createFounding(seedConfiguration, 0), false, false);
     }
 
+    /**
+     * Names the recent incarnations that ran on this disk. Each must have been durable before it sent a message. If a peer's
+     * log has a later one, the disk is suspect.
+     */
+    public void setPastIncarnations(Collection<Long> incarnations) {
+        pastIncarnations = Set.copyOf(incarnations);
+    }
+
+    /** Marks the added entries up to {@code seqno}, inclusive, as stable. */
+    public void markStable(long seqno) {
+        while (stableState.getSeqno() < seqno) {
+            stableState.apply(unstableEntries.removeFirst());
+        }
+    }
+
+    /** Returns whether the entries on disk conflict with the applied state, so that they will be dropped. */
+    public boolean isSuperseded() {
+        return isSuperseded;
+    }
+
     /** Returns whether the log on disk has to be reset, because none of its entries continues the base. */
     boolean needsReset() {
         return hasBase && (firstSeqno == 0 || isSuperseded);
@@ -80,8 +107,6 @@ public final class RecoveredLog {
                     "gap in the log: seqno=%d, expectedSeqno=%d".formatted(entry.seqno(), expectedSeqno));
         }
         unstableEntries.addLast(entry);
-        while (stableState.getSeqno() < entry.stableSeqno()) {
-            stableState.apply(unstableEntries.removeFirst());
-        }
+        markStable(entry.stableSeqno());
     }
 }

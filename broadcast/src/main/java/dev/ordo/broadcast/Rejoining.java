@@ -2,6 +2,8 @@ package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.Heartbeat;
 import dev.ordo.broadcast.Message.RejoinRequest;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a started site may vote and ack, although its disk may have lost earlier promises.
@@ -14,6 +16,9 @@ final class Rejoining {
     /** How many failure timeouts a majority that could work without this site gets to do so. */
     private static final int ELECTION_TIMEOUTS = 4;
 
+    /** How many failure timeouts absent voters get after a total outage. Their logs may expose a rolled-back disk. */
+    private static final int ABSENT_VOTER_TIMEOUTS = 25;
+
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
@@ -21,6 +26,13 @@ final class Rejoining {
     private final Election election;
     private final Vote recoveredVote;
     private final LogPosition recoveredPosition;
+    private final long recoveredIncarnation;
+    private final @Nullable Set<Long> pastIncarnations;
+
+    /** The longest time since its start that a peer has reported. */
+    private long longestPeerUptimeNanos;
+
+    private boolean wasIncarnationStable;
     /** A stable seqno at or after this incarnation's entry, or 0. */
     private long rejoinSeqno;
 
@@ -28,7 +40,13 @@ final class Rejoining {
     /** When this site last saw progress, or was without a majority. */
     private long dispensableNanos;
 
-    Rejoining(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election) {
+    Rejoining(
+            LocalSite site,
+            Peers peers,
+            ReplicatedLog log,
+            DiskQueue disk,
+            Election election,
+            @Nullable Set<Long> pastIncarnations) {
         this.site = site;
         this.peers = peers;
         this.log = log;
@@ -36,6 +54,8 @@ final class Rejoining {
         this.election = election;
         this.recoveredVote = election.getVote();
         this.recoveredPosition = log.getLastPosition();
+        this.recoveredIncarnation = log.getLastState().getIncarnation(site.id);
+        this.pastIncarnations = pastIncarnations;
         this.dispensableNanos = site.getNowNanos();
     }
 
@@ -43,24 +63,56 @@ final class Rejoining {
         return election.isVoting() && isIncarnationStable();
     }
 
-    /** Marks the disk suspect if it lacks a promise that the peer has seen from an earlier incarnation. */
-    void handleHeartbeat(Heartbeat heartbeat) {
-        if (election.isVoting() || election.getVote().isSuspect()) {
-            return;
+    /**
+     * Marks the disk suspect if it lacks something that the peer has seen from this site.
+     *
+     * @throws RollbackException if the site already votes, or if its memory was rolled back too
+     */
+    void handleHeartbeat(int peerId, Heartbeat heartbeat) {
+        longestPeerUptimeNanos = Math.max(longestPeerUptimeNanos, heartbeat.sentNanos());
+        if (heartbeat.echo().incarnation() == site.incarnation
+                && heartbeat.echo().sentNanos() > site.getElapsedNanos()) {
+            throw new RollbackException(
+                    "peerId=%d echoes a heartbeat of sentNanos=%d, but this process is at elapsedNanos=%d"
+                            .formatted(peerId, heartbeat.echo().sentNanos(), site.getElapsedNanos()));
         }
-        long view = recoveredVote.view();
-        LogPosition seenAck = heartbeat.seenAck();
-        boolean lacksVote = view < heartbeat.seenVoteView()
-                || (view == heartbeat.seenVoteView() && view != 0 && recoveredVote.candidateSiteId() == 0);
-        // Once the site has seen a later view, its log may rightly have been truncated.
-        boolean lacksAck = view <= seenAck.view() && seenAck.isAfter(recoveredPosition);
-        if (lacksVote || lacksAck) {
+        if (election.isVoting()) {
+            if (lacksAck(heartbeat, election.getView(), log.getLastPosition())) {
+                throw new RollbackException("peerId=%d has this site's ack=%s, but the log ends at position=%s"
+                        .formatted(peerId, heartbeat.seenAck(), log.getLastPosition()));
+            }
+        } else if (!election.getVote().isSuspect()
+                && (lacksVote(heartbeat)
+                        || lacksAck(heartbeat, recoveredVote.view(), recoveredPosition)
+                        || lacksIncarnation(heartbeat))) {
             election.markSuspect();
         }
     }
 
+    /** Once the site has seen a later view than the ack's, its log may rightly have been truncated. */
+    private static boolean lacksAck(Heartbeat heartbeat, long view, LogPosition lastPosition) {
+        return view <= heartbeat.seenAck().view() && heartbeat.seenAck().isAfter(lastPosition);
+    }
+
+    private boolean lacksVote(Heartbeat heartbeat) {
+        long view = recoveredVote.view();
+        return view < heartbeat.seenVoteView()
+                || (view == heartbeat.seenVoteView() && view != 0 && recoveredVote.candidateSiteId() == 0);
+    }
+
+    private boolean lacksIncarnation(Heartbeat heartbeat) {
+        long incarnation = heartbeat.seenIncarnation();
+        return pastIncarnations != null
+                && heartbeat.report().lastPosition().isAfter(recoveredPosition)
+                && incarnation != 0
+                && incarnation != site.incarnation
+                && incarnation != recoveredIncarnation
+                && !pastIncarnations.contains(incarnation);
+    }
+
     /** Starts voting when that is safe. */
     void runTimers(boolean awaitsState) {
+        checkNotSuperseded(awaitsState);
         if (election.isVoting()) {
             return;
         }
@@ -69,7 +121,7 @@ final class Rejoining {
         }
         if (rejoinSeqno != 0 && !awaitsState && disk.getDurableSeqno() >= rejoinSeqno && isRejoinConfirmed()) {
             election.startVotingAfterRejoin();
-        } else if (isIndispensable() && !election.getVote().isSuspect()) {
+        } else if (isIndispensable() && !election.getVote().isSuspect() && !awaitsAbsentVoters()) {
             election.resumeVoting();
         }
     }
@@ -95,6 +147,25 @@ final class Rejoining {
     /** A peer's report brings its view number, so this site is past the view in which the entry became stable. */
     private boolean isRejoinConfirmed() {
         return peers.select(peer -> peer.report.stablePosition().seqno() >= rejoinSeqno) != SiteSet.EMPTY;
+    }
+
+    /** A checkpoint of another history may lack this incarnation's entry. */
+    private void checkNotSuperseded(boolean awaitsState) {
+        if (!awaitsState && wasIncarnationStable && !isIncarnationStable()) {
+            throw new AssertionError(("duplicate site id: a majority has admitted another process as siteId=%d;"
+                            + " stop the copy or the replaced machine")
+                    .formatted(site.id));
+        }
+        wasIncarnationStable = isIncarnationStable();
+    }
+
+    /** A peer that has run for long enough shows that the outage was not total, or that the wait is over. */
+    private boolean awaitsAbsentVoters() {
+        long reportedSet =
+                peers.selectWithSelf(peer -> peer.isConnected && !peer.lastPosition.isAfter(log.getLastPosition()));
+        return (log.getVoterSet() & ~reportedSet) != SiteSet.EMPTY
+                && Math.max(site.getElapsedNanos(), longestPeerUptimeNanos)
+                        < ABSENT_VOTER_TIMEOUTS * site.failureTimeoutNanos;
     }
 
     private boolean isIndispensable() {

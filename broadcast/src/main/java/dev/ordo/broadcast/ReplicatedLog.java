@@ -147,8 +147,7 @@ final class ReplicatedLog {
         if (!hasBase || knowsViewAt(checkpoint.getSeqno())) {
             return hasBase && contains(checkpoint.getView(), checkpoint.getSeqno());
         }
-        return checkpoint.getSeqno() < getStableSeqno()
-                && LogPosition.getGeneration(checkpoint.getView()) <= LogPosition.getGeneration(stableState.getView());
+        return checkpoint.getSeqno() < getStableSeqno() && checkpoint.getView() <= stableState.getView();
     }
 
     void append(Entry entry) {

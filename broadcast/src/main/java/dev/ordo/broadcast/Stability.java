@@ -30,7 +30,10 @@ final class Stability {
         return ack;
     }
 
-    /** Adopts what a peer knows to be stable, as far as this log provably equals the peer's. */
+    /**
+     * Adopts what a peer knows to be stable, as far as this log provably equals the peer's. Of two conflicting
+     * stable logs, the one that ends in the earlier view yields in {@link LogRepair}.
+     */
     void handleStablePosition(Peer peer, LogPosition position) {
         if (!log.hasBase()) {
             return;
@@ -41,8 +44,7 @@ final class Stability {
             log.markStable(position.seqno());
         } else if (position.seqno() <= log.getStableSeqno()
                 && log.knowsViewAt(position.seqno())
-                && isOfCurrentGeneration(position.view())
-                && isOfCurrentGeneration(log.getStableState().getView())
+                && position.view() == log.getStableState().getView()
                 && position.view() != 0) {
             throw new AssertionError("stable logs differ: peerId=%d, peerStablePosition=%s, stablePosition=%s"
                     .formatted(peer.id, position, log.getStablePosition()));
@@ -83,9 +85,5 @@ final class Stability {
             Arrays.sort(ackedSeqnos, 0, ackCount);
             log.markStable(Math.min(ackedSeqnos[ackCount - quorumSize], log.getLastSeqno()));
         }
-    }
-
-    private boolean isOfCurrentGeneration(long view) {
-        return LogPosition.getGeneration(view) == LogPosition.getGeneration(election.getView());
     }
 }

@@ -23,6 +23,10 @@ final class WireReader {
         }
     }
 
+    boolean hasRemaining() {
+        return offset < buffer.length;
+    }
+
     int readByte() {
         if (offset == buffer.length) {
             throw new WireFormatException("truncated input: length=" + buffer.length);

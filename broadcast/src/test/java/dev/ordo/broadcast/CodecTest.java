@@ -38,7 +38,7 @@ class CodecTest {
                 124,
                 new long[] {0, 62_000});
         return List.of(
-                new Message.Heartbeat(-1, 2, report, new Message.Echo(3, 4, 5), position, 6),
+                new Message.Heartbeat(-1, 2, report, new Message.Echo(3, 4, 5), position, 6, 9),
                 new Message.Submission(PAYLOAD),
                 new Message.Order(3, 10, 4, List.of(payloadId, new Message.InlineBody(CONFIGURATION))),
                 new Message.Ack(position),
@@ -67,7 +67,13 @@ class CodecTest {
         byte[] frame = encode(message);
         for (int length = 0; length < frame.length; length++) {
             byte[] prefix = Arrays.copyOf(frame, length);
-            assertThatThrownBy(() -> MessageCodec.decode(prefix)).isInstanceOf(WireFormatException.class);
+            if (message instanceof Message.Heartbeat && length == frame.length - Long.BYTES) {
+                // Release 0.1.0 ends its heartbeats here.
+                assertThat(((Message.Heartbeat) MessageCodec.decode(prefix)).seenIncarnation())
+                        .isZero();
+            } else {
+                assertThatThrownBy(() -> MessageCodec.decode(prefix)).isInstanceOf(WireFormatException.class);
+            }
         }
     }
 

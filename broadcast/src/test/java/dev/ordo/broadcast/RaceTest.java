@@ -1,6 +1,7 @@
 package dev.ordo.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.Message.Ack;
@@ -62,6 +63,35 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         sync(appendWriteId);
         sync(lastWriteId);
         assertThat(takeMessages(Ack.class)).isEmpty();
+    }
+
+    @Test
+    void stopsWhenPeerHasAckThatVotingSiteLacks() {
+        receive(2, createHeartbeat(new Message.Echo(0, 0, 0), new LogPosition(1, 1)));
+
+        assertThatThrownBy(() -> receive(2, createHeartbeat(new Message.Echo(0, 0, 0), new LogPosition(1, 2))))
+                .isInstanceOf(RollbackException.class);
+    }
+
+    @Test
+    void stopsWhenPeerEchoesHeartbeatThatWasNotSentYet() {
+        var echo = new Message.Echo(broadcast.getIncarnation(), nowNanos + MILLISECOND, 0);
+
+        assertThatThrownBy(() -> receive(2, createHeartbeat(echo, LogPosition.NONE)))
+                .isInstanceOf(RollbackException.class);
+    }
+
+    @Test
+    void haltsWhenAnotherProcessIsAdmittedWithItsSiteId() {
+        receive(2, createOrder(1, 2, new Rejoin(1, broadcast.getIncarnation())));
+        receive(2, new Order(1, 3, 2, List.of(new InlineBody(new Rejoin(1, 7)))));
+        exchangeHeartbeats(50);
+
+        assertThatThrownBy(() -> {
+                    receive(2, new Order(1, 4, 3, List.of(new InlineBody(new Rejoin(4, 1)))));
+                    exchangeHeartbeats(50);
+                })
+                .hasMessageContaining("duplicate site id");
     }
 
     @Test
@@ -147,6 +177,10 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         assertThat(takeMessages(Message.Submission.class)).hasSize(1);
     }
 
+    private Message.Heartbeat createHeartbeat(Message.Echo echo, LogPosition seenAck) {
+        return new Message.Heartbeat(1, nowNanos, SiteReport.UNKNOWN, echo, seenAck, 0, 0);
+    }
+
     private static View createView(long previousView, int sequencerId) {
         return new View(previousView, sequencerId, List.of(), View.Reason.STARTUP);
     }
@@ -165,7 +199,7 @@ class RaceTest implements Network, LogStore, DeliveryListener {
                 LogPosition none = LogPosition.NONE;
                 LogPosition position = peerPositions[siteId] == null ? none : peerPositions[siteId];
                 var report = new SiteReport(standing, sites, sites, 1, position, none, none, 0, 0, new long[0]);
-                receive(siteId, new Message.Heartbeat(1, nowNanos, report, new Message.Echo(0, 0, 0), none, 0));
+                receive(siteId, new Message.Heartbeat(1, nowNanos, report, new Message.Echo(0, 0, 0), none, 0, 0));
             }
         }
     }
@@ -238,7 +272,7 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     }
 
     @Override
-    public void requireStateTransfer(String reason) {
+    public void requireStateTransfer(String reason, boolean hasLostEntries) {
         throw new AssertionError("unexpected state transfer: " + reason);
     }
 }

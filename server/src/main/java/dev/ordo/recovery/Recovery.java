@@ -115,7 +115,10 @@ public final class Recovery implements AutoCloseable {
     }
 
     /** Starts copying a checkpoint, or switches a running copy to a newer one. Returns at once. */
-    public void requireStateTransfer(String reason) {
+    public void requireStateTransfer(String reason, boolean hasLostEntries) {
+        if (hasLostEntries) {
+            LOG.error("The cluster has lost entries that this site has applied: {}", reason);
+        }
         joiner.requireTransfer(reason);
     }
 

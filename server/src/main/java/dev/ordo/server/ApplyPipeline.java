@@ -17,7 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Carries delivered entries from the protocol thread to the engine. One thread decodes optimistically delivered
@@ -48,7 +48,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final Engine engine;
     private final Store store;
     private final PublicationListener publicationListener;
-    private final Consumer<String> stateTransferStarter;
+    private final BiConsumer<String, Boolean> stateTransferStarter;
     private final ExecutorService decodeThread;
     private final ExecutorService prefetchThreads;
     private final ExecutorService applyThread;
@@ -69,7 +69,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             Engine engine,
             Store store,
             PublicationListener publicationListener,
-            Consumer<String> stateTransferStarter,
+            BiConsumer<String, Boolean> stateTransferStarter,
             int prefetchThreadCount,
             SiteThreads threads) {
         this.engine = engine;
@@ -126,8 +126,8 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     }
 
     @Override
-    public void requireStateTransfer(String reason) {
-        stateTransferStarter.accept(reason);
+    public void requireStateTransfer(String reason, boolean hasLostEntries) {
+        stateTransferStarter.accept(reason, hasLostEntries);
     }
 
     /** Hands entries to the other threads, with one wake-up each. Protocol thread only. */

@@ -14,12 +14,16 @@ import dev.ordo.transport.Lane;
 import dev.ordo.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +32,7 @@ final class PeerNetwork implements Network, AutoCloseable {
     static final int ENGINE_TOPIC = 1;
     static final int REPORT_TOPIC = 2;
     private static final int BROADCAST_TOPIC = 0;
+    private static final int ADDRESS_TOPIC = 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
 
     /** Handles the messages of one topic, without blocking. */
@@ -39,6 +44,10 @@ final class PeerNetwork implements Network, AutoCloseable {
     private final ProtocolThread protocolThread;
     private final Transport transport;
     private final Map<Integer, TopicHandler> topicHandlers = new ConcurrentHashMap<>();
+    /** By site id, the address that each peer has announced for itself. Protocol thread only. */
+    private final Map<Integer, SiteAddress> announcedAddresses = new HashMap<>();
+
+    private @Nullable Configuration currentMembers;
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
     PeerNetwork(SiteConfiguration configuration, ProtocolThread protocolThread) throws IOException {
@@ -71,7 +80,28 @@ final class PeerNetwork implements Network, AutoCloseable {
     /** Starts to accept connections. The protocol thread must have started. */
     void start() {
         transport.setDisconnectListener(peerId -> protocolThread.post(core -> core.handleDisconnect(peerId)));
+        setTopicHandler(ADDRESS_TOPIC, this::handleAddress);
         transport.start();
+        byte[] address = configuration.getLocalSite().format().getBytes(StandardCharsets.UTF_8);
+        var _ = protocolThread
+                .getEventLoop()
+                .scheduleWithFixedDelay(() -> announceAddress(address), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** A peer that has missed this site's replacement needs the new address to copy a checkpoint from it. */
+    private void announceAddress(byte[] address) {
+        if (currentMembers != null) {
+            currentMembers.sites().stream()
+                    .filter(member -> transport.isConnected(member.id()))
+                    .forEach(member -> sendMessage(member.id(), ADDRESS_TOPIC, address));
+        }
+    }
+
+    private void handleAddress(int peerId, byte[] message) {
+        SiteAddress address = SiteAddress.parse(peerId, new String(message, StandardCharsets.UTF_8));
+        if (!address.equals(announcedAddresses.put(peerId, address)) && currentMembers != null) {
+            updateConfiguration(currentMembers);
+        }
     }
 
     @Override
@@ -91,12 +121,13 @@ final class PeerNetwork implements Network, AutoCloseable {
 
     @Override
     public void updateConfiguration(Configuration members) {
+        currentMembers = members;
         members.sites().forEach(member -> transport.putPeer(member.id(), listAddresses(member)));
         transport.retainPeers(
                 members.sites().stream().map(Configuration.Site::id).collect(Collectors.toSet()));
     }
 
-    /** Either address may be the current one: a site is replaced through the order, but moved by editing files. */
+    /** Any address may be the current one: a site is replaced through the order, but moved by editing files. */
     private List<InetSocketAddress> listAddresses(Configuration.Site member) {
         Optional<HostAndPort> proxy = configuration.get(Setting.PEER_PROXY);
         if (proxy.isPresent()) {
@@ -105,7 +136,8 @@ final class PeerNetwork implements Network, AutoCloseable {
         }
         return Stream.concat(
                         Stream.of(SiteAddress.parse(member.id(), member.descriptor())),
-                        configuration.getSites().stream().filter(site -> site.id() == member.id()))
+                        Stream.concat(configuration.getSites().stream(), announcedAddresses.values().stream())
+                                .filter(site -> site.id() == member.id()))
                 .map(site -> InetSocketAddress.createUnresolved(site.host(), site.peerPort()))
                 .distinct()
                 .toList();

@@ -14,6 +14,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +34,10 @@ final class Connector {
     private static final int ACCEPTED_PREAMBLE_TIMEOUT_MILLIS = 5_000;
     static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A connected socket, and the preamble of its other end. */
+    record PeerSocket(SocketChannel socket, Preamble preamble) {}
+
+    private final int runId = new SecureRandom().nextInt();
     private final int localId;
     private final PeerSecurity security;
     private final Executor handshakeExecutor;
@@ -44,18 +49,18 @@ final class Connector {
     }
 
     /** Connects to {@code address}, and exchanges preambles with the site {@code peerId}. */
-    SocketChannel dialPeer(InetSocketAddress address, int peerId, int channel) throws IOException {
+    PeerSocket dialPeer(InetSocketAddress address, int peerId, int channel) throws IOException {
         SocketChannel socket = SocketChannel.open();
         try {
             socket.socket().connect(address, PREAMBLE_TIMEOUT_MILLIS);
             socket.socket().setSoTimeout(PREAMBLE_TIMEOUT_MILLIS);
-            new Preamble(Preamble.VERSION, localId, peerId, channel).writeTo(socket.socket());
+            new Preamble(Preamble.VERSION, localId, peerId, channel, runId).writeTo(socket.socket());
             Preamble reply = Preamble.readFrom(socket.socket());
             reply.checkCompatibility(localId);
             if (reply.sourceId() != peerId) {
                 throw new ProtocolException("%s belongs to site %d".formatted(address, reply.sourceId()));
             }
-            return socket;
+            return new PeerSocket(socket, reply);
         } catch (IOException exception) {
             socket.close();
             throw exception;
@@ -66,7 +71,8 @@ final class Connector {
     Preamble answerPreamble(SocketChannel socket) throws IOException {
         socket.socket().setSoTimeout(ACCEPTED_PREAMBLE_TIMEOUT_MILLIS);
         Preamble preamble = Preamble.readFrom(socket.socket());
-        new Preamble(Preamble.VERSION, localId, preamble.sourceId(), preamble.channel()).writeTo(socket.socket());
+        new Preamble(Preamble.VERSION, localId, preamble.sourceId(), preamble.channel(), runId)
+                .writeTo(socket.socket());
         preamble.checkCompatibility(localId);
         return preamble;
     }

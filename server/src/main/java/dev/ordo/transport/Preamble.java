@@ -8,12 +8,13 @@ import java.nio.ByteBuffer;
 
 /**
  * The 16 plaintext bytes that each end of a connection sends before TLS, the dialer first: "ORDO", the protocol
- * version, the source site, the destination site, the channel (16 bits each), and 4 zero bytes. It only routes: the
- * certificates prove who the ends are.
+ * version, the source site, the destination site, the channel (16 bits each), and the run id (32 bits). It only
+ * routes: the certificates prove who the ends are.
  *
  * @param channel {@link Lane#getChannel}, or {@link #BULK_CHANNEL}
+ * @param runId drawn at each start of the source, to tell two processes with one site id apart
  */
-record Preamble(int version, int sourceId, int destinationId, int channel) {
+record Preamble(int version, int sourceId, int destinationId, int channel, int runId) {
     static final int VERSION = 1;
     static final int BULK_CHANNEL = 16;
     private static final int MAGIC = 0x4F52444F;
@@ -26,13 +27,14 @@ record Preamble(int version, int sourceId, int destinationId, int channel) {
         if (buffer.getInt() != MAGIC) {
             throw new ProtocolException("the other end is not an Ordo peer port");
         }
-        return new Preamble(buffer.getChar(), buffer.getChar(), buffer.getChar(), buffer.getChar());
+        return new Preamble(buffer.getChar(), buffer.getChar(), buffer.getChar(), buffer.getChar(), buffer.getInt());
     }
 
     void writeTo(Socket socket) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(LENGTH).putInt(MAGIC);
         buffer.putChar((char) version).putChar((char) sourceId).putChar((char) destinationId);
-        socket.getOutputStream().write(buffer.putChar((char) channel).array());
+        socket.getOutputStream()
+                .write(buffer.putChar((char) channel).putInt(runId).array());
     }
 
     /** Checks a received preamble against this site's version and id. */

@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
+import dev.ordo.transport.Connector.PeerSocket;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
@@ -26,6 +27,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A site's connections to its peers. Protocol messages are best effort: they are dropped while a connection is down or
- * its queue is full. Of two sites, the one with the higher id dials, and keeps redialing.
+ * its queue is full. Of two sites, the one with the higher id dials, and keeps redialing. The other dials too, but rarely,
+ * in case the first has an outdated address.
  *
  * <p>The latency-critical lanes run on the protocol's own event loop, so that a message crosses no thread between the
  * socket and the protocol. Catch-up and bulk data run on a background event loop. With {@link #enableDatagrams}, messages
@@ -58,6 +61,7 @@ public final class Transport implements BulkTransport, Closeable {
     private static final Lane[] LANES = Lane.values();
     private static final Duration REDIAL_DELAY = Duration.ofMillis(100);
     private static final Duration REFUSED_REDIAL_DELAY = Duration.ofSeconds(1);
+    private static final Duration LOWER_ID_REDIAL_DELAY = Duration.ofSeconds(3);
     private static final int MAX_LOGGED_CAUSE_LENGTH = 300;
     private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
 
@@ -89,6 +93,9 @@ public final class Transport implements BulkTransport, Closeable {
             new AtomicReferenceArray<>((MAX_SITE_ID + 1) * LANES.length);
     /** The connections with a batch to flush. Protocol thread only. */
     private final List<LaneConnection> unflushedConnections = new ArrayList<>();
+
+    /** By peer id, the run id of the process that holds the connections. Guarded by its own monitor. */
+    private final int[] peerRunIds = new int[MAX_SITE_ID + 1];
 
     private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
@@ -151,7 +158,7 @@ public final class Transport implements BulkTransport, Closeable {
         }
         peerAddresses.put(peerId, List.copyOf(addresses));
         removedPeerIds.remove(peerId);
-        if (peerId < localId && dialedPeerIds.add(peerId)) {
+        if (dialedPeerIds.add(peerId)) {
             for (Lane lane : LANES) {
                 connectorThreads.execute(() -> maintainConnection(peerId, lane));
             }
@@ -211,7 +218,7 @@ public final class Transport implements BulkTransport, Closeable {
     @Override
     public BulkChannel openChannel(int peerId, Duration timeout) throws IOException {
         NettyBulkChannel bulkChannel = new NettyBulkChannel(peerId);
-        SocketChannel socket = dialPeer(peerId, Preamble.BULK_CHANNEL);
+        SocketChannel socket = dialPeer(peerId, Preamble.BULK_CHANNEL).socket();
         channels.add(connector.secureConnection(
                 socket, peerId, true, backgroundLoops.next(), timeout, bulkChannel::addHandlers));
         return bulkChannel;
@@ -222,7 +229,7 @@ public final class Transport implements BulkTransport, Closeable {
         bulkHandler = handler;
     }
 
-    private SocketChannel dialPeer(int peerId, int channel) throws IOException {
+    private PeerSocket dialPeer(int peerId, int channel) throws IOException {
         IOException failure = new IOException("the address of site %d is unknown".formatted(peerId));
         for (InetSocketAddress address : peerAddresses.getOrDefault(peerId, List.of())) {
             try {
@@ -238,10 +245,16 @@ public final class Transport implements BulkTransport, Closeable {
     private void maintainConnection(int peerId, Lane lane) {
         try {
             while (listener.isOpen()) {
+                if (peerId > localId) {
+                    Thread.sleep(LOWER_ID_REDIAL_DELAY);
+                }
                 Duration delay = REDIAL_DELAY;
                 try {
-                    SocketChannel socket = dialPeer(peerId, lane.getChannel());
-                    establishLane(socket, peerId, lane, true).closeFuture().await();
+                    if (connections.get(getConnectionIndex(peerId, lane)) == null) {
+                        establishLane(dialPeer(peerId, lane.getChannel()), lane, true)
+                                .closeFuture()
+                                .await();
+                    }
                 } catch (IOException exception) {
                     boolean isRemoved = removedPeerIds.contains(peerId);
                     if (isRemoved
@@ -285,7 +298,7 @@ public final class Transport implements BulkTransport, Closeable {
             Preamble preamble = connector.answerPreamble(socket);
             int peerId = preamble.sourceId();
             if (preamble.channel() != Preamble.BULK_CHANNEL) {
-                establishLane(socket, peerId, LANES[preamble.channel()], false);
+                establishLane(new PeerSocket(socket, preamble), LANES[preamble.channel()], false);
                 return;
             }
             bulkChannel = new NettyBulkChannel(peerId);
@@ -320,15 +333,36 @@ public final class Transport implements BulkTransport, Closeable {
         }
     }
 
-    private Channel establishLane(SocketChannel socket, int peerId, Lane lane, boolean isDialer) throws IOException {
+    private Channel establishLane(PeerSocket peer, Lane lane, boolean isDialer) throws IOException {
+        int peerId = peer.preamble().sourceId();
+        if (isHeldByAnotherRun(peer.preamble())) {
+            peer.socket().close();
+            throw new ProtocolException(
+                    ("duplicate site id: another process is still connected as site %d. Unless that site has"
+                                    + " just restarted, stop the copy or the replaced machine")
+                            .formatted(peerId));
+        }
         EventLoop eventLoop = lane == Lane.CATCH_UP ? backgroundLoops.next() : protocolLoop;
         return connector.secureConnection(
-                socket,
-                peerId,
-                isDialer,
-                eventLoop,
-                Connector.HANDSHAKE_TIMEOUT,
-                pipeline -> registerConnection(pipeline, peerId, lane, isDialer));
+                peer.socket(), peerId, isDialer, eventLoop, Connector.HANDSHAKE_TIMEOUT, pipeline -> {
+                    synchronized (peerRunIds) {
+                        if (isHeldByAnotherRun(peer.preamble())) {
+                            Channels.closeChannel(pipeline.channel());
+                        } else {
+                            peerRunIds[peerId] = peer.preamble().runId();
+                            registerConnection(pipeline, peerId, lane, isDialer);
+                        }
+                    }
+                });
+    }
+
+    /** The first process keeps a site id until all its connections have closed, as they do when it is silent. */
+    private boolean isHeldByAnotherRun(Preamble peer) {
+        synchronized (peerRunIds) {
+            return peerRunIds[peer.sourceId()] != peer.runId()
+                    && Arrays.stream(LANES)
+                            .anyMatch(lane -> connections.get(getConnectionIndex(peer.sourceId(), lane)) != null);
+        }
     }
 
     /** Sets the listener that gets a peer's id when its control connection closes and has not been replaced. */

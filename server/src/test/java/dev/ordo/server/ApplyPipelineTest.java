@@ -44,7 +44,7 @@ class ApplyPipelineTest {
         payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(command)));
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
         Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
-        pipeline = new ApplyPipeline(engine, store, _ -> {}, _ -> {}, 1, threads);
+        pipeline = new ApplyPipeline(engine, store, _ -> {}, (_, _) -> {}, 1, threads);
         pipeline.deliverOptimistic(new Entry(2, 0, 0, new Rejoin(1, 1)));
     }
 

@@ -149,7 +149,7 @@ class TransportTest {
         for (int trial = 0; trial < 100; trial++) {
             try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.port())) {
                 if (random.nextBoolean()) {
-                    new Preamble(1, random.nextInt(80), 1, random.nextInt(18)).writeTo(socket);
+                    new Preamble(1, random.nextInt(80), 1, random.nextInt(18), 0).writeTo(socket);
                 }
                 byte[] bytes = new byte[random.nextInt(300)];
                 random.nextBytes(bytes);
@@ -157,7 +157,7 @@ class TransportTest {
             }
         }
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), first.port())) {
-            new Preamble(99, 2, 1, 0).writeTo(socket);
+            new Preamble(99, 2, 1, 0, 0).writeTo(socket);
             assertThat(Preamble.readFrom(socket).version()).isEqualTo(Preamble.VERSION);
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
@@ -188,6 +188,32 @@ class TransportTest {
             }
             assertThatThrownBy(() -> channel.receive(TIMEOUT)).hasMessageContaining("closed");
         }
+    }
+
+    @Test
+    void refusesSecondProcessWithSameSiteIdUntilFirstStops() throws IOException {
+        Node first = startNode(1, cluster.getConfiguration(1));
+        Node original = startNode(2, cluster.getConfiguration(2));
+        Node clone = startNode(2, cluster.getConfiguration(2));
+        connectNodes(first, original);
+
+        clone.transport().putPeer(1, first.listAddresses());
+
+        await().atMost(TIMEOUT).until(() -> first.transport().getCounters().getRefusedConnectionCount() >= 3);
+        assertThat(clone.transport().getCounters().getConnectionCount()).isZero();
+        original.transport().close();
+        await().atMost(TIMEOUT).until(() -> clone.transport().isConnected(1));
+    }
+
+    @Test
+    void lowerIdDialsSiteThatHasOutdatedAddress() throws IOException {
+        Node first = startNode(1, cluster.getConfiguration(1));
+        Node second = startNode(2, cluster.getConfiguration(2));
+
+        second.transport().putPeer(1, first.listAddresses().subList(0, 1));
+        first.transport().putPeer(2, second.listAddresses());
+
+        await().atMost(TIMEOUT).until(() -> second.transport().isConnected(1));
     }
 
     @Test

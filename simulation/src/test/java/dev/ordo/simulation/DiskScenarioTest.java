@@ -111,7 +111,7 @@ class DiskScenarioTest {
 
     @Test
     void neverVotesWithEmptyDisk() {
-        Scenario scenario = commitWithoutSite3();
+        Scenario scenario = commitWithoutSite3(Scenario.start(3));
         scenario.cluster.getSite(2).disk = new SimulatedDisk();
         assertThatSites2And3Wait(scenario);
     }
@@ -125,6 +125,41 @@ class DiskScenarioTest {
         scenario.cluster.crash(2, 0);
         scenario.cluster.getSite(2).disk = oldDisk;
         assertThatSites2And3Wait(scenario);
+    }
+
+    @Test
+    void neverVotesWithFoundingDiskAfterPeersRestart() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), 10 * MILLISECOND, 100);
+        SimulatedDisk foundingDisk = scenario.cluster.getSite(2).disk.copy();
+        commitWithoutSite3(scenario.startSites());
+        scenario.cluster.getSite(2).disk = foundingDisk;
+
+        assertThatSites2And3Wait(scenario);
+    }
+
+    @Test
+    void waitsForLateSiteThatHoldsWhatSilentlyOldDiskLacks() {
+        Scenario scenario = rollBackSite2Silently();
+        scenario.loop.runFor(8 * SECOND);
+
+        scenario.measureWorstLatencyMillis(() -> scenario.cluster.start(1), 6 * SECOND, 1, 2, 3);
+    }
+
+    @Test
+    void reportsLostEntriesWhenTheirHolderReturnsAfterOthersResumed() {
+        for (int absenceSeconds : new int[] {0, 20}) {
+            Scenario scenario = rollBackSite2Silently();
+            scenario.loop.runFor(SECOND);
+            scenario.cluster.checker.acceptLossAfter(scenario.getStatus(2).lastSeqno());
+            scenario.application.stopLoad();
+            scenario.awaitActive(2, 3);
+            scenario.loop.runFor(absenceSeconds * SECOND);
+
+            scenario.cluster.start(1);
+
+            scenario.awaitActive(1, 2, 3);
+            assertThat(scenario.cluster.checker.lossReporterIds).containsExactly(1);
+        }
     }
 
     @Test
@@ -158,14 +193,22 @@ class DiskScenarioTest {
     }
 
     /** Returns a cluster in which sites 1 and 2 have committed entries that site 3 lacks, and have crashed. */
-    private static Scenario commitWithoutSite3() {
-        Scenario scenario = Scenario.start(3);
+    private static Scenario commitWithoutSite3(Scenario scenario) {
         scenario.measureWorstLatencyMillis(() -> scenario.network.isolate(3), 2 * SECOND, 1, 2);
         scenario.cluster.crash(1, 0);
         scenario.cluster.crash(2, 0);
         scenario.cluster.crash(3, 0);
         scenario.network.restoreAll();
         scenario.cluster.start(3);
+        return scenario;
+    }
+
+    private static Scenario rollBackSite2Silently() {
+        Scenario scenario = Scenario.start(3);
+        SimulatedDisk oldDisk = scenario.cluster.getSite(2).disk.copy();
+        commitWithoutSite3(scenario);
+        scenario.cluster.getSite(2).disk = oldDisk;
+        scenario.cluster.start(2);
         return scenario;
     }
 

@@ -39,6 +39,8 @@ final class OrderChecker {
         }
     }
 
+    final Set<Integer> lossReporterIds = new HashSet<>();
+
     private final long foundingSeqno;
     private final List<Entry> order = new ArrayList<>();
     private final Map<EntryId, Creation> creations = new HashMap<>();
@@ -80,6 +82,12 @@ final class OrderChecker {
         order.clear();
         lastCounters.clear();
         keptEntries.forEach(this::extendOrder);
+    }
+
+    /** Records that the site has reported stable entries that the order lacks. */
+    void recordLossReport(int siteId) {
+        check(!abandonedEntries.isEmpty(), "NoFalseLossReport", siteId, order.getLast());
+        lossReporterIds.add(siteId);
     }
 
     void recordSubmitted(int siteId, long incarnation, long counter, byte[] data) {

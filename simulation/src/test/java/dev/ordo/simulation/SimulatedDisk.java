@@ -11,6 +11,8 @@ import java.util.List;
 /** The durable contents of one site's disk. Unsynced writes are in {@link SiteProcess}. */
 final class SimulatedDisk {
     Vote vote = Vote.LOST;
+    final List<Long> incarnations = new ArrayList<>();
+
     /** The flushed applied state, or null. */
     Application.Checkpoint checkpoint;
 
@@ -31,6 +33,7 @@ final class SimulatedDisk {
     SimulatedDisk copy() {
         SimulatedDisk copy = new SimulatedDisk();
         copy.vote = vote;
+        copy.incarnations.addAll(incarnations);
         copy.checkpoint = checkpoint;
         copy.logBase = logBase;
         copy.entries = new ArrayList<>(entries);
@@ -40,7 +43,10 @@ final class SimulatedDisk {
 
     /** Returns whether the applied state and the log leave no gap. */
     boolean hasUsableCheckpoint() {
-        return checkpoint != null && checkpoint.getOrderState().getSeqno() + 1 >= firstSeqno;
+        return checkpoint != null
+                && checkpoint.getOrderState().getSeqno() + 1 >= firstSeqno
+                && (logBase == null
+                        || logBase.getView() <= checkpoint.getOrderState().getView());
     }
 
     long getFirstSeqno() {
@@ -55,6 +61,7 @@ final class SimulatedDisk {
                 ? RecoveredLog.create(checkpoint.getOrderState())
                 : RecoveredLog.createWithoutState(logBase);
         entries.forEach(log::add);
+        log.setPastIncarnations(incarnations);
         return log;
     }
 

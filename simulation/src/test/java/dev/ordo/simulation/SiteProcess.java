@@ -61,6 +61,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
                 this::getClockNanos,
                 loop.random.split());
         site.process = this;
+        site.disk.incarnations.add(broadcast.getIncarnation());
         if (site.disk.hasUsableCheckpoint()) {
             appliedSeqno = site.disk.checkpoint.getOrderState().getSeqno();
             uniformSeqno = appliedSeqno;
@@ -212,7 +213,10 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     }
 
     @Override
-    public void requireStateTransfer(String reason) {
+    public void requireStateTransfer(String reason, boolean hasLostEntries) {
+        if (hasLostEntries) {
+            cluster.checker.recordLossReport(site.id);
+        }
         loop.trace("requireStateTransfer", site.id, reason);
         stateTransfer.request();
     }

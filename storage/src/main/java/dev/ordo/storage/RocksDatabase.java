@@ -121,14 +121,35 @@ final class RocksDatabase implements AutoCloseable {
                 }
             }
             batch.put(getMetadataFamily(), SEQNO_KEY, Longs.toByteArray(generation.getLastSeqno()));
+            LastWrite.addToBatch(db, getMetadataFamily(), batch, generation.getLastSeqno());
             db.write(writeOptions, batch);
         } catch (RocksDBException e) {
             throw createFailure("write to", e);
         }
     }
 
+    /** Fails, and closes the database, if another program has written rows. */
+    void checkNoForeignWrites() {
+        try {
+            LastWrite.checkTableFiles(db, getMetadataFamily(), readFlushedSeqno());
+        } catch (RocksDBException e) {
+            close();
+            throw createFailure("open", e);
+        }
+    }
+
+    void acceptForeignWrites() {
+        try {
+            db.delete(getMetadataFamily(), writeOptions, LastWrite.KEY);
+        } catch (RocksDBException e) {
+            throw createFailure("write to", e);
+        }
+        flush();
+    }
+
     /** Moves the table {@code files}, whose key ranges are disjoint, into the database. */
     void ingest(List<Path> files) {
+        acceptForeignWrites();
         try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
             db.ingestExternalFile(files.stream().map(Path::toString).toList(), options);
         } catch (RocksDBException e) {

@@ -27,6 +27,7 @@ public final class RocksStore implements Store {
         this.directory = directory;
         this.options = options;
         RocksDatabase database = new RocksDatabase(directory, options, RocksDatabase.Access.READ_WRITE);
+        database.checkNoForeignWrites();
         long seqno = database.readFlushedSeqno();
         RecentWrites recentWrites =
                 new RecentWrites(Math.clamp(options.rowCacheBytes() / CACHE_BYTES_PER_WRITE_BUCKET, 1, 1 << 24), seqno);
@@ -40,6 +41,14 @@ public final class RocksStore implements Store {
     /** Opens the store in {@code directory}, or creates an empty one at seqno 0. */
     public static RocksStore open(Path directory, StoreOptions options) {
         return new RocksStore(directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)));
+    }
+
+    /** Lets {@link #open} accept the closed store in {@code directory} although another program has written rows to it. */
+    public static void acceptForeignWrites(Path directory) {
+        try (RocksDatabase database =
+                new RocksDatabase(directory, StoreFiles.OFFLINE_OPTIONS, RocksDatabase.Access.READ_WRITE)) {
+            database.acceptForeignWrites();
+        }
     }
 
     @Override
