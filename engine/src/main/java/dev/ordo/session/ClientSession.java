@@ -355,6 +355,9 @@ public final class ClientSession implements AutoCloseable {
     private @Nullable Suspension endRequest(ReadMode mode) {
         Suspension pending = block.getState() == TransactionBlock.State.IMPLICIT ? block.commit(mode) : null;
         if (pending == null) {
+            pending = block.awaitLockRelease();
+        }
+        if (pending == null) {
             writeReadyForQuery();
         }
         return pending;

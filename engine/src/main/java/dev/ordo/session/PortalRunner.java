@@ -8,6 +8,7 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.QueryResult;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,13 @@ final class PortalRunner {
             return null;
         }
         if (!hasBegun) {
+            block.checkNotFailed(portal.statement.command());
+            boolean resumesRows = !portal.isComplete
+                    && (portal.result instanceof QueryResult || portal.result instanceof FetchResult);
+            Suspension siteWait = resumesRows ? block.awaitFetch(portal) : null;
+            if (siteWait != null) {
+                return siteWait;
+            }
             begin(portal);
         }
         Suspension suspension = portal.result == null ? start(portal, mode) : null;
@@ -63,7 +71,6 @@ final class PortalRunner {
     }
 
     private void begin(Portal portal) {
-        block.checkNotFailed(portal.statement.command());
         if (portal.isComplete && portal.columns == null) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run");
         }

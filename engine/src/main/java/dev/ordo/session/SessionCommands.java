@@ -307,6 +307,10 @@ final class SessionCommands {
             throw new SqlException(
                     SqlState.INVALID_CURSOR_STATE, "\"%s\" is not an open cursor".formatted(fetch.cursorName()));
         }
+        Suspension suspension = block.awaitFetch(cursor);
+        if (suspension != null) {
+            return suspension;
+        }
         portal.result = new FetchResult(fetch, cursor.result);
         portal.isStreaming = cursor.isStreaming;
         return null;

@@ -180,6 +180,16 @@ final class SessionContext implements ClientContext {
         }
     }
 
+    @Override
+    public void sendStaleWarning(SqlException warning) {
+        writer.writeNotice("WARNING", warning);
+    }
+
+    @Override
+    public long getLockTimeoutNanos() {
+        return settings.getValues().parseNanos(Setting.LOCK_TIMEOUT);
+    }
+
     void sendWarning(SqlState state, String message) {
         sendNotice("WARNING", new SqlException(state, message));
     }

@@ -43,6 +43,7 @@ final class TransactionBlock {
             String name,
             long sequence,
             int engineSavepoint,
+            int lockCount,
             SessionSettings.Checkpoint settings,
             DeferredConstraints.Modes constraintModes) {}
 
@@ -62,8 +63,8 @@ final class TransactionBlock {
     /** The values from which the options of {@link #transaction} were derived. */
     private SettingValues appliedValues = SettingValues.DEFAULTS;
 
-    /** Whether a statement has run or failed, which uses up the request id. Merely preparing one does not. */
-    private boolean hasAttemptedStatement;
+    /** Whether the transaction has updated or failed, which uses up the request id. */
+    private boolean consumesRequestId;
 
     /** Whether the current statement has had its wait for the site, in vain or not. */
     private boolean hasAwaitedSite;
@@ -116,8 +117,11 @@ final class TransactionBlock {
 
     /** As {@link #getTransaction}, to run a statement. */
     Transaction beginStatement() {
-        hasAttemptedStatement = true;
-        return getTransaction();
+        Transaction current = getTransaction();
+        if (state != State.IMPLICIT) {
+            current.expectUpdate();
+        }
+        return current;
     }
 
     /** Hands the engine's transaction, which has only read, to the caller. Later statements get a new one. */
@@ -148,10 +152,32 @@ final class TransactionBlock {
     /** Returns null if the next statement can run, or fail, now. */
     @Nullable
     Suspension awaitSite() {
+        return awaitSite(getTransaction());
+    }
+
+    /** Returns null if more rows of cursor, which has started, may be sent now. */
+    @Nullable
+    Suspension awaitFetch(Portal cursor) {
+        Transaction owner = cursor.ownTransaction != null ? cursor.ownTransaction : getTransaction();
+        Suspension suspension = awaitSite(owner);
+        if (suspension == null) {
+            owner.checkFetchAllowed();
+        }
+        return suspension;
+    }
+
+    /** Returns null once other sessions can take the advisory locks that this one has released. */
+    @Nullable
+    Suspension awaitLockRelease() {
+        CompletableFuture<?> release = connection.awaitLockRelease();
+        return release.isDone() ? null : new Suspension.Completion(release);
+    }
+
+    private @Nullable Suspension awaitSite(Transaction waiter) {
         if (hasAwaitedSite) {
             return null;
         }
-        CompletableFuture<Void> ready = getTransaction().awaitReady();
+        CompletableFuture<Void> ready = waiter.awaitReady();
         if (ready.isDone()) {
             return null;
         }
@@ -206,11 +232,7 @@ final class TransactionBlock {
                 endTransaction(true);
                 return null;
             }
-            if (!hasAttemptedStatement) {
-                transaction.rollback();
-                endTransaction(true);
-                return null;
-            }
+            consumesRequestId |= transaction.hasRunUpdate();
             outcome = transaction.commit(mode);
         }
         if (!outcome.isDone()) {
@@ -248,6 +270,11 @@ final class TransactionBlock {
     }
 
     void rollback() {
+        consumesRequestId |= transaction != null && transaction.hasRunUpdate();
+        discardTransaction();
+    }
+
+    private void discardTransaction() {
         objects.closeTransactionPortals();
         if (transaction != null) {
             transaction.rollback();
@@ -261,17 +288,14 @@ final class TransactionBlock {
      */
     @Nullable
     CompletableFuture<?> confirmDuplicate(SqlException error) {
-        String requestId = transaction == null ? null : transaction.getOptions().requestId();
-        return requestId != null && error.state() == SqlState.DUPLICATE_REQUEST
-                ? connection.resolveRequest(requestId)
-                : null;
+        return transaction != null && error.state() == SqlState.DUPLICATE_REQUEST ? connection.awaitVisibility() : null;
     }
 
     /** Handles an error: an implicit transaction ends, and a block fails. */
     void fail(boolean keepsImplicitRequestId) {
-        hasAttemptedStatement = state != State.IMPLICIT || !keepsImplicitRequestId;
+        consumesRequestId = state != State.IMPLICIT || !keepsImplicitRequestId;
         if (state == State.IMPLICIT) {
-            rollback();
+            discardTransaction();
             return;
         }
         if (savepoints.isEmpty()) {
@@ -286,13 +310,14 @@ final class TransactionBlock {
                 ? transaction.getOptions().requestId()
                 : context.settings.getValues().get(Setting.REQUEST_ID);
         context.settings.endTransaction(isCommit);
-        if (hasAttemptedStatement && requestId != null) {
+        connection.releaseTransactionLocks(0);
+        if (consumesRequestId && requestId != null) {
             context.settings.consumeRequestId(requestId);
         }
         state = State.IMPLICIT;
         transaction = null;
         outcome = null;
-        hasAttemptedStatement = false;
+        consumesRequestId = false;
         hasAwaitedSite = false;
         savepoints.clear();
         heldResults.clear();
@@ -309,6 +334,7 @@ final class TransactionBlock {
                 name,
                 ++savepointSequence,
                 getTransaction().createSavepoint(),
+                connection.getTransactionLockCount(),
                 context.settings.createCheckpoint(),
                 getTransaction().getConstraintModes()));
     }
@@ -325,6 +351,7 @@ final class TransactionBlock {
         objects.closePortalsSince(savepoint.sequence());
         context.settings.restore(savepoint.settings());
         getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
+        connection.releaseTransactionLocks(savepoint.lockCount());
         getTransaction().restoreConstraintModes(savepoint.constraintModes());
         state = State.IN_BLOCK;
     }

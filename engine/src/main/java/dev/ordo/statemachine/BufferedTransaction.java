@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * order. It records no reads and grants every claim; the origin's subclass does both differently.
  */
 public class BufferedTransaction implements KeyValueTransaction {
-    private final StoreReader state;
+    private StoreReader state;
     private final WriteBuffer buffer = new WriteBuffer();
     private final ArrayList<MergeCursor> openCursors = new ArrayList<>();
     private ReadMode readMode;
@@ -40,6 +40,11 @@ public class BufferedTransaction implements KeyValueTransaction {
 
     /** Called before each write. It may throw to refuse it. */
     protected void checkWrite(Write write) {}
+
+    /** Replaces the stored state under the writes. No cursor may be open. */
+    protected final void setState(StoreReader state) {
+        this.state = state;
+    }
 
     /** Sets the mode of later reads. Open cursors keep theirs. */
     public final void setReadMode(ReadMode readMode) {

@@ -9,7 +9,14 @@ public final class CapturedValues {
     public static final long RANDOM_BITS = -3;
     public static final long ROW_ID = -4;
 
+    /** The {@link #describeLock} of a call that took a transaction-level advisory lock; its complement if it failed. */
+    public static final long ADVISORY_LOCK = -5;
+
     private CapturedValues() {}
+
+    public static long describeLock(long lockId, boolean isShared, boolean waits) {
+        return Hashes.chain(lockId, (isShared ? 1 : 0) + (waits ? 2L : 0));
+    }
 
     public static boolean isSequenceTag(long tag) {
         return tag >= 0;

@@ -19,8 +19,19 @@ public sealed interface Message {
             byte @Nullable [] requestKey,
             List<Step> steps,
             long chunkGroupId,
-            int chunkCount)
-            implements Message {}
+            int chunkCount,
+            CommitGuards guards)
+            implements Message {
+        public Commit(
+                long snapshotSeqno,
+                long timestamp,
+                byte @Nullable [] requestKey,
+                List<Step> steps,
+                long chunkGroupId,
+                int chunkCount) {
+            this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, CommitGuards.NONE);
+        }
+    }
 
     /**
      * A part of a large transaction, which is stored until its {@link Commit}.
@@ -87,7 +98,19 @@ public sealed interface Message {
     /** Sets the least time for which request ids are remembered. */
     record SetRequestRetention(long seconds) implements Message {}
 
-    /** Takes or releases a session-level advisory lock for the session ownerId of the origin. */
+    /**
+     * Requests an advisory lock.
+     *
+     * @param ticket the random identity of this request
+     * @param sessionId the random identity of the session, whose own requests never conflict
+     * @param waits whether the request is queued if it cannot be granted at once
+     */
+    record AcquireLock(long lockId, long ticket, long sessionId, boolean isShared, boolean waits) implements Message {}
+
+    /** Removes requests for advisory locks, whether they are granted or queued. */
+    record ReleaseLocks(List<Long> tickets) implements Message {}
+
+    /** Below cluster version 3: takes an exclusive advisory lock if it is free, or releases it. ownerId is the ticket. */
     record ChangeLock(long lockId, long ownerId, boolean isAcquire) implements Message {}
 
     /** An administrative command, which the state machine passes on uninterpreted. */

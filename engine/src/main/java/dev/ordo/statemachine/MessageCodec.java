@@ -37,6 +37,11 @@ public final class MessageCodec {
     private static final int COMMAND = 14;
     private static final int REQUEST_TURN = 15;
     private static final int REQUEST_PROGRESS = 16;
+    private static final int ACQUIRE_LOCK = 24;
+    private static final int RELEASE_LOCKS = 25;
+
+    private static final int HAS_REQUEST_KEY = 1;
+    private static final int HAS_GUARDS = 2;
 
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
@@ -117,6 +122,15 @@ public final class MessageCodec {
             case Message.SetReplay setting -> out.writeByte(SET_REPLAY).writeBoolean(setting.isEnabled());
             case Message.SetRequestRetention setting ->
                 out.writeByte(SET_REQUEST_RETENTION).writeVarLong(setting.seconds());
+            case Message.AcquireLock request ->
+                out.writeByte(ACQUIRE_LOCK)
+                        .writeLong(request.lockId())
+                        .writeLong(request.ticket())
+                        .writeLong(request.sessionId())
+                        .writeBoolean(request.isShared())
+                        .writeBoolean(request.waits());
+            case Message.ReleaseLocks release ->
+                CommitGuards.encodeTickets(release.tickets(), out.writeByte(RELEASE_LOCKS));
             case Message.ChangeLock lock ->
                 out.writeByte(CHANGE_LOCK)
                         .writeLong(lock.lockId())
@@ -143,6 +157,10 @@ public final class MessageCodec {
             case DEFINE -> new Message.Define(new StatementDefinition(in.readSizedBytes()));
             case SET_REPLAY -> new Message.SetReplay(in.readBoolean());
             case SET_REQUEST_RETENTION -> new Message.SetRequestRetention(in.readVarLong());
+            case ACQUIRE_LOCK ->
+                new Message.AcquireLock(
+                        in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
+            case RELEASE_LOCKS -> new Message.ReleaseLocks(CommitGuards.decodeTickets(in));
             case CHANGE_LOCK -> new Message.ChangeLock(in.readLong(), in.readLong(), in.readBoolean());
             case COMMAND -> new Message.Command(in.readSizedBytes());
             default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");
@@ -178,9 +196,13 @@ public final class MessageCodec {
     private static ByteWriter encodeCommit(Message.Commit commit, ByteWriter out) {
         out.writeVarLong(commit.snapshotSeqno()).writeSignedVarLong(commit.timestamp());
         byte[] requestKey = commit.requestKey();
-        out.writeBoolean(requestKey != null);
+        out.writeByte(
+                (requestKey != null ? HAS_REQUEST_KEY : 0) | (commit.guards().isEmpty() ? 0 : HAS_GUARDS));
         if (requestKey != null) {
             out.writeSizedBytes(requestKey);
+        }
+        if (!commit.guards().isEmpty()) {
+            commit.guards().encode(out);
         }
         out.writeVarInt(commit.chunkCount());
         if (commit.chunkCount() > 0) {
@@ -196,13 +218,16 @@ public final class MessageCodec {
     private static Message.Commit decodeCommit(ByteReader in) {
         long snapshotSeqno = in.readVarLong();
         long timestamp = in.readSignedVarLong();
-        byte[] requestKey = in.readBoolean() ? in.readSizedBytes() : null;
+        int flags = in.readByte();
+        byte[] requestKey = (flags & HAS_REQUEST_KEY) != 0 ? in.readSizedBytes() : null;
+        CommitGuards guards = (flags & HAS_GUARDS) != 0 ? CommitGuards.decode(in) : CommitGuards.NONE;
         int chunkCount = in.readVarInt();
         long chunkGroupId = chunkCount > 0 ? in.readLong() : 0;
         Step[] steps = new Step[in.readVarInt()];
         for (int i = 0; i < steps.length; i++) {
             steps[i] = Step.decode(in);
         }
-        return new Message.Commit(snapshotSeqno, timestamp, requestKey, Arrays.asList(steps), chunkGroupId, chunkCount);
+        return new Message.Commit(
+                snapshotSeqno, timestamp, requestKey, Arrays.asList(steps), chunkGroupId, chunkCount, guards);
     }
 }

@@ -29,7 +29,7 @@ public sealed interface Outcome {
     /** The message failed with an error for its client. */
     record Failed(SqlException error) implements Outcome {}
 
-    /** The answer to a {@link Message.ResolveRequest} (whether it committed) or a {@link Message.ChangeLock}. */
+    /** The answer to a {@link Message.ResolveRequest} (whether it committed) or to a request for a lock. */
     record Answer(boolean value) implements Outcome {}
 
     /** A block of sequence values or row ids. */

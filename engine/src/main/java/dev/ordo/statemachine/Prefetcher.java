@@ -35,9 +35,7 @@ final class Prefetcher {
     }
 
     void prefetch(Message.Commit commit, long seqno, int requestGeneration) {
-        if (commit.requestKey() != null) {
-            RequestTable.prefetch(store, requestGeneration, commit.requestKey());
-        }
+        RequestTable.prefetch(store, requestGeneration, commit);
         for (Step step : commit.steps()) {
             if (needsPrefetch(commit, step, seqno)) {
                 for (Read read : step.reads()) {

@@ -2,6 +2,7 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.IntervalStyle;
@@ -170,6 +171,21 @@ final class ReplayContext implements ExecutionContext {
     public DeferredConstraints getDeferredConstraints() {
 
         return deferredConstraints;
+    }
+
+    @Override
+    public @Nullable TransactionLocks getTransactionLocks() {
+        return clusterVersion < CommitGuards.MIN_CLUSTER_VERSION ? null : this::takeLockResult;
+    }
+
+    /** The commit's guards prove that the transaction still holds the locks of its first execution. */
+    private boolean takeLockResult(@Nullable Object[] key, boolean isShared, boolean waits) {
+        long call = CapturedValues.describeLock(AdvisoryLockTable.computeLockId(key), isShared, waits);
+        long captured = takeCapturedValue(CapturedValues.ADVISORY_LOCK);
+        if (captured != call && captured != ~call) {
+            throw new Abort("replay needs another advisory lock than the first execution took");
+        }
+        return captured == call;
     }
 
     @Override

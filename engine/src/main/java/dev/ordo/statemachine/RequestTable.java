@@ -9,6 +9,7 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,17 @@ public final class RequestTable {
         return findRefusal(state, ClusterRecord.read(state, mode), requestKey, mode);
     }
 
-    static @Nullable SqlException findRefusal(
+    static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            SqlException refusal = findRefusal(state, record, requestKey, ReadMode.BLOCKING);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable SqlException findRefusal(
             StoreReader state, ClusterRecord record, byte[] requestKey, ReadMode mode) {
         VersionedValue row = findRow(state, record, requestKey, mode);
         if (row == null) {
@@ -55,8 +66,32 @@ public final class RequestTable {
                         .withHint("Retry with a new request id.");
     }
 
-    static void recordCommit(StoreWriter writer, ClusterRecord record, byte[] requestKey) {
-        writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
+    /** Returns whether state still has the row of a commit with requestKey. */
+    public static boolean isCommitted(StoreReader state, ClusterRecord record, byte[] requestKey) {
+        VersionedValue row = findRow(state, record, requestKey, ReadMode.BLOCKING);
+        return row != null && row.value()[0] == COMMITTED[0];
+    }
+
+    /** Returns whether requestKey may have committed so long ago that its row is gone. */
+    public static boolean mayHaveExpired(StoreReader state, ClusterRecord record, byte[] requestKey) {
+        return record.requestGeneration >= 2
+                && findRow(state, record, requestKey, ReadMode.BLOCKING) == null
+                && RequestFilter.mayContain(state, requestKey);
+    }
+
+    static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
+            if (record.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+                RequestFilter.add(writer, requestKey);
+            }
+        }
+    }
+
+    private static List<byte[]> getRequestKeys(Message.Commit commit) {
+        byte[] userKey = commit.requestKey();
+        byte[] roleKey = commit.guards().roleRequestKey();
+        return userKey == null ? List.of() : roleKey == null ? List.of(userKey) : List.of(userKey, roleKey);
     }
 
     /** Returns whether the request has committed, and bars it otherwise. */
@@ -82,10 +117,13 @@ public final class RequestTable {
         }
     }
 
-    static void prefetch(Store store, int generation, byte[] requestKey) {
-        store.prefetch(getKey(generation, requestKey));
-        if (generation > 0) {
-            store.prefetch(getKey(generation - 1, requestKey));
+    static void prefetch(Store store, int generation, Message.Commit commit) {
+        for (byte[] requestKey : getRequestKeys(commit)) {
+            store.prefetch(RequestFilter.getBlockKey(requestKey));
+            store.prefetch(getKey(generation, requestKey));
+            if (generation > 0) {
+                store.prefetch(getKey(generation - 1, requestKey));
+            }
         }
     }
 

@@ -37,6 +37,7 @@ public final class StateMachine {
     private final ClusterRecord record;
     private final StatementDictionary dictionary;
     private final Replayer replayer;
+    private final AdvisoryLockTable locks;
     private final TransactionProcessor transactions;
     private boolean hasUnpublishedEntries;
 
@@ -54,7 +55,8 @@ public final class StateMachine {
         this.record = ClusterRecord.read(writer, ReadMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
-        this.transactions = new TransactionProcessor(writer, record, replayer, isOracleEnabled);
+        this.locks = new AdvisoryLockTable(writer);
+        this.transactions = new TransactionProcessor(writer, record, locks, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -82,7 +84,7 @@ public final class StateMachine {
         long seqno = store.getPublishedSeqno() + 1;
         StoreWriter writer = store.getWriter();
         writer.beginEntry(seqno);
-        for (char kind : new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.SESSION_LOCK}) {
+        for (char kind : new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.ADVISORY_LOCK}) {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
         writer.put(
@@ -99,6 +101,10 @@ public final class StateMachine {
 
     public StatementDictionary getDictionary() {
         return dictionary;
+    }
+
+    public AdvisoryLockTable getLocks() {
+        return locks;
     }
 
     public Replayer getReplayer() {
@@ -150,8 +156,8 @@ public final class StateMachine {
             }
             case Rejoin rejoin -> forgetSessions(rejoin.siteId());
             case View view ->
-                SessionLockTable.releaseLocks(
-                        writer, siteId -> !view.memberSiteIds().contains(siteId));
+                locks.releaseSites(
+                        entry.getSeqno(), siteId -> !view.memberSiteIds().contains(siteId));
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
                         .filter(site -> configuration.findSite(site.id()).isEmpty())
@@ -180,12 +186,13 @@ public final class StateMachine {
 
     private void forgetSessions(int lostSiteId) {
         ChunkTable.discardSite(writer, lostSiteId);
-        SessionLockTable.releaseLocks(writer, siteId -> siteId == lostSiteId);
+        locks.releaseSites(getOrderState().getSeqno(), siteId -> siteId == lostSiteId);
     }
 
     private Outcome applyMessage(int originSiteId, Message message) {
         if (message instanceof Message.Commit commit) {
             Outcome outcome = transactions.process(originSiteId, commit);
+            locks.release(getOrderState().getSeqno(), commit.guards().releasedLockTickets());
             if (outcome instanceof Outcome.Replayed replayed) {
                 prefetcher.recordConflict(replayed.conflictKey());
             }
@@ -202,8 +209,12 @@ public final class StateMachine {
                 return reserveSequenceValues(reserve);
             }
             case Message.ChangeLock change -> {
-                return new Outcome.Answer(SessionLockTable.change(writer, originSiteId, change));
+                return new Outcome.Answer(locks.change(getOrderState().getSeqno(), originSiteId, change));
             }
+            case Message.AcquireLock request -> {
+                return locks.acquire(originSiteId, request);
+            }
+            case Message.ReleaseLocks release -> locks.release(getOrderState().getSeqno(), release.tickets());
             case Message.Detach detach -> {
                 return new Outcome.Answer(AttachmentTable.detach(writer, originSiteId, detach));
             }

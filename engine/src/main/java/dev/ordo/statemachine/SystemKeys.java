@@ -9,7 +9,8 @@ final class SystemKeys {
     static final char ATTACHMENT = 'A';
     static final char CHUNK = 'C';
     static final char DEFINITION = 'D';
-    static final char SESSION_LOCK = 'L';
+    static final char REQUEST_FILTER = 'F';
+    static final char ADVISORY_LOCK = 'L';
     static final char REQUEST = 'R';
 
     static final byte[] ORDER_STATE = begin('O').toByteArray();

@@ -11,13 +11,20 @@ import org.jspecify.annotations.Nullable;
 final class TransactionProcessor {
     private final StoreWriter writer;
     private final ClusterRecord record;
+    private final AdvisoryLockTable locks;
     private final Certifier certifier;
     private final Replayer replayer;
     private final boolean isOracleEnabled;
 
-    TransactionProcessor(StoreWriter writer, ClusterRecord record, Replayer replayer, boolean isOracleEnabled) {
+    TransactionProcessor(
+            StoreWriter writer,
+            ClusterRecord record,
+            AdvisoryLockTable locks,
+            Replayer replayer,
+            boolean isOracleEnabled) {
         this.writer = writer;
         this.record = record;
+        this.locks = locks;
         this.certifier = new Certifier(writer);
         this.replayer = replayer;
         this.isOracleEnabled = isOracleEnabled;
@@ -25,9 +32,10 @@ final class TransactionProcessor {
 
     Outcome process(int originSiteId, Message.Commit commit) {
         List<byte[]> chunks = commit.chunkCount() == 0 ? List.of() : ChunkTable.take(writer, originSiteId, commit);
-        byte[] requestKey = commit.requestKey();
-        SqlException refusal =
-                requestKey == null ? null : RequestTable.findRefusal(writer, record, requestKey, ReadMode.BLOCKING);
+        SqlException refusal = RequestTable.findRefusal(writer, record, commit);
+        if (refusal == null) {
+            refusal = locks.findRefusal(commit.guards().lockTickets());
+        }
         Outcome outcome;
         if (refusal != null) {
             outcome = new Outcome.Failed(refusal);
@@ -37,8 +45,8 @@ final class TransactionProcessor {
             outcome = processSteps(commit);
         }
         boolean isCommitted = outcome.isCommitted();
-        if (isCommitted && requestKey != null) {
-            RequestTable.recordCommit(writer, record, requestKey);
+        if (isCommitted) {
+            RequestTable.recordCommit(writer, record, commit);
         }
         record.digest = Hashes.chain(record.digest, isCommitted ? 1 : 0);
         return outcome;

@@ -49,6 +49,16 @@ public interface ClientContext {
     /** Sends a notice. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
     void sendNotice(String severity, SqlException notice);
 
+    /** Sends the warning that marks a result as stale, which no setting suppresses. */
+    default void sendStaleWarning(SqlException warning) {
+        sendNotice("WARNING", warning);
+    }
+
+    /** Returns {@code lock_timeout}, or 0 for the default. */
+    default long getLockTimeoutNanos() {
+        return 0;
+    }
+
     /** Throws if the statement is cancelled or has timed out. Called every few hundred rows, and during waits. */
     void checkInterrupted();
 }

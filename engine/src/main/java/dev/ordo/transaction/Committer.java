@@ -8,6 +8,7 @@ import dev.ordo.sql.engine.KeyDescription;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.Outcome;
@@ -40,6 +41,7 @@ final class Committer {
             RecordingTransaction transaction,
             long transactionTimestamp,
             byte @Nullable [] requestKey,
+            CommitGuards guards,
             Connection connection,
             ReadGate gate) {
         CompletableFuture<Void> leaseWait =
@@ -59,7 +61,13 @@ final class Committer {
         }
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(
-                transaction.getSnapshotSeqno(), transactionTimestamp, requestKey, steps, chunkGroupId, chunks.size());
+                transaction.getSnapshotSeqno(),
+                transactionTimestamp,
+                requestKey,
+                steps,
+                chunkGroupId,
+                chunks.size(),
+                guards);
         PendingCommit pending = new PendingCommit(transaction, connection, gate, message, chunks);
         if (pending.hasPendingWrites) {
             Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
@@ -77,7 +85,7 @@ final class Committer {
         if (leaseWait.isDone()) {
             pending.send();
         } else {
-            Futures.whenDone(leaseWait, _ -> pending.sendIfCurrent());
+            Futures.whenDone(leaseWait, _ -> pending.sendIfCurrent(), pending::handleInternalError);
         }
         return pending.future;
     }
@@ -127,6 +135,10 @@ final class Committer {
             }
         }
 
+        void handleInternalError(Throwable failure) {
+            future.completeExceptionally(createUnknownOutcomeError("failed while it answered: " + failure));
+        }
+
         void sendIfCurrent() {
             if (site.lease.isCurrent()) {
                 send();
@@ -142,7 +154,7 @@ final class Committer {
             }
             submitNanos = site.scheduler.getNanoTime();
             long timeoutNanos = Math.max(Submitter.MIN_TIMEOUT_NANOS, deadlineNanos - submitNanos);
-            Futures.whenDone(submitCommit(timeoutNanos), this::handleDelivery);
+            Futures.whenDone(submitCommit(timeoutNanos), this::handleDelivery, this::handleInternalError);
         }
 
         private CompletableFuture<Submitter.Delivery> submitCommit(long timeoutNanos) {
@@ -166,12 +178,15 @@ final class Committer {
                     return;
                 }
                 deadlineNanos = site.scheduler.getNanoTime() + timeoutNanos;
-                Futures.whenDone(submitCommit(timeoutNanos), delivery -> {
-                    if (!(delivery instanceof Submitter.Applied)) {
-                        discardChunks(groupId);
-                    }
-                    handleDelivery(delivery);
-                });
+                Futures.whenDone(
+                        submitCommit(timeoutNanos),
+                        delivery -> {
+                            if (!(delivery instanceof Submitter.Applied)) {
+                                discardChunks(groupId);
+                            }
+                            handleDelivery(delivery);
+                        },
+                        this::handleInternalError);
             });
             sender.start();
         }

@@ -1,13 +1,11 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.RequestTable;
-import dev.ordo.storage.ReadMode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,7 @@ public final class Connection implements AutoCloseable {
     Long lastSequenceValue;
 
     private Attachments.@Nullable LocalClient localClient;
-    private @Nullable SessionLocks sessionLocks;
+    private @Nullable AdvisoryLocks locks;
 
     Connection(SiteServices site, ClientContext client) {
         this.site = site;
@@ -37,37 +35,17 @@ public final class Connection implements AutoCloseable {
         return new Transaction(this, options);
     }
 
-    /**
-     * Makes the outcome of the user's requestId final, and yields whether it has committed. Like a commit, it completes
-     * only when the client sees that transaction at all of its sites. It fails with 57P03 if this site is cut off.
-     */
-    public CompletableFuture<Boolean> resolveRequest(String requestId) {
-        Message message = new Message.ResolveRequest(RequestTable.createRequestKey(client.getUserName(), requestId));
-        Attachments.LocalClient requester = getLocalClient();
-        long deadlineNanos = site.scheduler.getNanoTime() + Submitter.DEFAULT_TIMEOUT_NANOS;
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        Futures.whenDone(site.submitter.submit(message), delivery -> {
-            if (delivery instanceof Submitter.Applied(long seqno, Outcome.Answer answer)) {
-                site.attachments.awaitVisibility(requester, seqno, deadlineNanos, isVisible -> {
-                    if (isVisible || !answer.value()) {
-                        result.complete(answer.value());
-                    } else {
-                        result.completeExceptionally(Futures.createUnreachableError());
-                    }
-                });
-            } else {
-                result.completeExceptionally(Futures.createUnreachableError());
-            }
-        });
-        return result;
+    /** Returns a future that completes when all sites of the client show what this site has applied. */
+    public CompletableFuture<?> awaitVisibility() {
+        return new RequestResolver(this).confirmCommit();
     }
 
     /** Forgets {@code currval} and releases the session's advisory locks, as DISCARD ALL does. */
     public void resetState() {
         currentSequenceValues.clear();
         lastSequenceValue = null;
-        if (sessionLocks != null) {
-            sessionLocks.releaseAll();
+        if (locks != null) {
+            locks.releaseSessionLocks();
         }
     }
 
@@ -75,6 +53,7 @@ public final class Connection implements AutoCloseable {
     @Override
     public void close() {
         resetState();
+        releaseTransactionLocks(0);
     }
 
     /** Returns the site's record of the client's current identity. */
@@ -88,16 +67,38 @@ public final class Connection implements AutoCloseable {
         return cached;
     }
 
-    void checkSessionLocks(ReadMode mode) {
-        if (sessionLocks != null) {
-            sessionLocks.checkHeld(mode);
+    /** Returns the number of transaction-level advisory locks that the session holds. */
+    public int getTransactionLockCount() {
+        return locks == null ? 0 : locks.getTransactionLockCount();
+    }
+
+    /** Releases all but the first keptCount of them. Call it after a transaction's outcome, and at a savepoint's rollback. */
+    public void releaseTransactionLocks(int keptCount) {
+        if (locks != null) {
+            locks.releaseTransactionLocks(keptCount);
         }
     }
 
-    SessionLocks getSessionLocks() {
-        if (sessionLocks == null) {
-            sessionLocks = new SessionLocks(site);
+    /** Returns a future that completes when other sessions can take the released locks. It never fails. */
+    public CompletableFuture<?> awaitLockRelease() {
+        return locks == null ? Futures.DONE : locks.getLastRelease();
+    }
+
+    /** Throws if the session is known to have lost a lock. */
+    CommitGuards createGuards(@Nullable String requestId) {
+        byte[] roleRequestKey = requestId == null || client.getRoleName().equals(client.getUserName())
+                ? null
+                : RequestTable.createRequestKey(client.getRoleName(), requestId);
+        CommitGuards guards = locks == null
+                ? new CommitGuards(roleRequestKey, List.of(), List.of())
+                : locks.createGuards(roleRequestKey);
+        return site.stateMachine.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION ? guards : CommitGuards.NONE;
+    }
+
+    AdvisoryLocks getLocks() {
+        if (locks == null) {
+            locks = new AdvisoryLocks(site, client);
         }
-        return sessionLocks;
+        return locks;
     }
 }

@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
@@ -13,8 +14,10 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
@@ -50,6 +53,7 @@ final class OriginContext implements ExecutionContext {
     private final Connection connection;
     private final ClientContext client;
     private final long transactionTimestamp;
+    final LockVisibility lockVisibility;
     private @Nullable DeferredConstraints deferredConstraints;
     private DeferredConstraints.Modes modesBeforeStatement = DeferredConstraints.Modes.INITIAL;
 
@@ -80,6 +84,7 @@ final class OriginContext implements ExecutionContext {
         this.connection = connection;
         this.client = connection.client;
         this.transactionTimestamp = readClock();
+        this.lockVisibility = new LockVisibility(connection.site);
     }
 
     Connection getConnection() {
@@ -121,7 +126,7 @@ final class OriginContext implements ExecutionContext {
     /** Sends the notices of a statement that has completed or failed. */
     void endStatement() {
         if (staleWarning != null) {
-            client.sendNotice("WARNING", staleWarning);
+            client.sendStaleWarning(staleWarning);
             staleWarning = null;
         }
         if (heldNotices != null) {
@@ -384,6 +389,32 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public @Nullable TransactionLocks getTransactionLocks() {
+        return connection.site.stateMachine.getClusterVersion() < CommitGuards.MIN_CLUSTER_VERSION
+                ? null
+                : this::acquireTransactionLock;
+    }
+
+    private boolean acquireTransactionLock(@Nullable Object[] key, boolean isShared, boolean waits) {
+        long lockId = AdvisoryLockTable.computeLockId(key);
+        boolean isAcquired =
+                acquireLock(new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION), waits);
+        long call = CapturedValues.describeLock(lockId, isShared, waits);
+        capture(CapturedValues.ADVISORY_LOCK, isAcquired ? call : ~call);
+        return isAcquired;
+    }
+
+    /** Returns whether the session holds lock. */
+    boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits) {
+        requireWorker();
+        AdvisoryLocks.Grant grant = connection.getLocks().acquire(lock, waits);
+        if (grant != AdvisoryLocks.Grant.REFUSED && transaction instanceof RecordingTransaction recording) {
+            lockVisibility.handleGrant(recording, grant == AdvisoryLocks.Grant.AFTER_WAIT);
+        }
+        return grant != AdvisoryLocks.Grant.REFUSED;
+    }
+
+    @Override
     public List<@Nullable Object[]> readSiteRelation(String name) {
         isReplayable = false;
         requireWorker();
@@ -396,6 +427,6 @@ final class OriginContext implements ExecutionContext {
         isReplayable = false;
         // Even a function that never blocks runs on a worker, where its side effect is not repeated.
         requireWorker();
-        return connection.site.functions.call(name, arguments, connection);
+        return connection.site.functions.call(name, arguments, this);
     }
 }

@@ -35,13 +35,14 @@ final class RecordingTransaction extends BufferedTransaction {
 
     private static final int WRITE_OVERHEAD_BYTES = 128;
     private static final int RESERVATION_BYTES = 256 << 10;
+    private static final byte CATALOG_PREFIX = 1;
 
     /** The end of one statement's reads and writes, and its inputs if it can be replayed. */
     record StepEnd(int readEnd, int writeEnd, @Nullable CapturedStatement statement, boolean hasUnrecordedReads) {}
 
     private final SiteServices site;
-    private final Snapshot snapshot;
-    private final long snapshotSeqno;
+    private Snapshot snapshot;
+    private long snapshotSeqno;
     private final ArrayList<Read> reads = new ArrayList<>();
     private final ArrayList<StepEnd> steps = new ArrayList<>();
     private final ArrayList<byte[]> claimedKeys = new ArrayList<>();
@@ -51,6 +52,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean isReplayable = true;
     private boolean hasStructuralWrites;
     private boolean isSnapshotReleased;
+    private boolean hasReadRows;
     private int receivedStepCount;
     private long readByteCount;
     private long reservedByteCount;
@@ -81,6 +83,24 @@ final class RecordingTransaction extends BufferedTransaction {
 
     long getSnapshotSeqno() {
         return snapshotSeqno;
+    }
+
+    /**
+     * Takes over latest for later reads, and returns the previous snapshot.
+     *
+     * @param areReadsCurrent whether the reads so far need certification only from latest on
+     */
+    Snapshot replaceSnapshot(Snapshot latest, boolean areReadsCurrent) {
+        Snapshot previous = snapshot;
+        snapshot = latest;
+        snapshotSeqno = areReadsCurrent ? latest.getSeqno() : snapshotSeqno;
+        setState(latest);
+        return previous;
+    }
+
+    /** Returns whether it has read more than the catalog, even if it records nothing. */
+    boolean hasReadRows() {
+        return hasReadRows;
     }
 
     boolean isRecording() {
@@ -242,6 +262,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     @Override
     protected void recordRead(Read.Kind kind, byte[] key) {
+        hasReadRows |= key[0] != CATALOG_PREFIX;
         if (isRecording) {
             addRead(Read.ofKey(kind, key).truncateKeys());
         }
@@ -249,6 +270,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     @Override
     protected void recordRange(byte[] start, byte[] end, long rowCount) {
+        hasReadRows |= start[0] != CATALOG_PREFIX;
         if (isRecording) {
             addRead(new Read(Read.Kind.RANGE, start, end, rowCount).truncateKeys());
         }

@@ -7,7 +7,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
-import dev.ordo.statemachine.Hashes;
+import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class SiteFunctions {
     private static final String VOID = "";
     private static final long SLEEP_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final double LOCK_RETRY_SECONDS = 0.1;
+
     private static final long MIN_REQUEST_RETENTION_SECONDS = 10;
 
     @FunctionalInterface
@@ -32,13 +32,22 @@ final class SiteFunctions {
         Object call(Object[] arguments, Connection connection);
     }
 
+    /** The body of a function that needs the calling transaction. */
+    @FunctionalInterface
+    private interface TransactionBody {
+        @Nullable
+        Object call(Object[] arguments, OriginContext context);
+    }
+
     private final List<SiteObjects.Function> signatures = new ArrayList<>();
-    private final Map<String, Body> bodiesByName = new HashMap<>();
+    private final Map<String, TransactionBody> bodiesByName = new HashMap<>();
 
     SiteFunctions(List<SiteFunction> extraFunctions) {
         addSessionFunctions();
-        addLockFunctions(List.of(Types.INT8));
-        addLockFunctions(List.of(Types.INT4, Types.INT4));
+        for (List<SqlType> keyTypes : List.of(List.of(Types.INT8), List.of(Types.INT4, Types.INT4))) {
+            addLockFunctions(keyTypes, false);
+            addLockFunctions(keyTypes, true);
+        }
         addClusterFunctions();
         for (SiteFunction function : extraFunctions) {
             add(function.signature(), (arguments, connection) -> function.body().call(arguments, connection.client));
@@ -50,8 +59,8 @@ final class SiteFunctions {
     }
 
     @Nullable
-    Object call(String name, Object[] arguments, Connection connection) {
-        return Objects.requireNonNull(bodiesByName.get(name), name).call(arguments, connection);
+    Object call(String name, Object[] arguments, OriginContext context) {
+        return Objects.requireNonNull(bodiesByName.get(name), name).call(arguments, context);
     }
 
     private void addSessionFunctions() {
@@ -76,37 +85,30 @@ final class SiteFunctions {
             return VOID;
         });
         add("pg_advisory_unlock_all", List.of(), Types.VOID, (_, connection) -> {
-            connection.getSessionLocks().releaseAll();
+            connection.getLocks().releaseSessionLocks();
             return VOID;
         });
     }
 
-    private void addLockFunctions(List<SqlType> argumentTypes) {
-        add("pg_advisory_lock", argumentTypes, Types.VOID, (arguments, connection) -> {
-            while (!connection.getSessionLocks().tryAcquire(getLockId(arguments))) {
-                sleep(LOCK_RETRY_SECONDS, connection);
-            }
+    private void addLockFunctions(List<SqlType> keyTypes, boolean isShared) {
+        String suffix = isShared ? "_shared" : "";
+        register(new SiteObjects.Function("pg_advisory_lock" + suffix, keyTypes, Types.VOID, false), (key, context) -> {
+            context.acquireLock(createSessionLock(key, isShared), true);
             return VOID;
         });
+        register(
+                new SiteObjects.Function("pg_try_advisory_lock" + suffix, keyTypes, Types.BOOL, false),
+                (key, context) -> context.acquireLock(createSessionLock(key, isShared), false));
         add(
-                "pg_try_advisory_lock",
-                argumentTypes,
+                "pg_advisory_unlock" + suffix,
+                keyTypes,
                 Types.BOOL,
-                (arguments, connection) -> connection.getSessionLocks().tryAcquire(getLockId(arguments)));
-        add(
-                "pg_advisory_unlock",
-                argumentTypes,
-                Types.BOOL,
-                (arguments, connection) -> connection.getSessionLocks().release(getLockId(arguments)));
+                (key, connection) -> connection.getLocks().release(createSessionLock(key, isShared)));
     }
 
     private void addClusterFunctions() {
-        add(
-                "ordo_resolve_request",
-                List.of(Types.TEXT),
-                Types.TEXT,
-                (arguments, connection) ->
-                        Futures.getResult(connection.resolveRequest((String) arguments[0])) ? "committed" : "aborted");
+        add("ordo_resolve_request", List.of(Types.TEXT), Types.TEXT, SiteFunctions::resolveRequest);
+        add("ordo_resolve_request", List.of(Types.TEXT, Types.INT4), Types.TEXT, SiteFunctions::resolveRequest);
         add(
                 new SiteObjects.Function("ordo_set_replay", List.of(Types.BOOL), Types.VOID, true),
                 (arguments, connection) -> {
@@ -123,6 +125,10 @@ final class SiteFunctions {
     }
 
     private void add(SiteObjects.Function signature, Body body) {
+        register(signature, (arguments, context) -> body.call(arguments, context.getConnection()));
+    }
+
+    private void register(SiteObjects.Function signature, TransactionBody body) {
         signatures.add(signature);
         bodiesByName.put(signature.name(), body);
     }
@@ -147,10 +153,18 @@ final class SiteFunctions {
         return VOID;
     }
 
-    /** Returns the lock that the arguments of an advisory lock function name: one bigint or two integers. */
-    private static long getLockId(Object[] arguments) {
-        long first = (Long) arguments[0];
-        return arguments.length == 1 ? first : Hashes.chain(first, (Long) arguments[1]);
+    private static AdvisoryLocks.Lock createSessionLock(Object[] key, boolean isShared) {
+        return new AdvisoryLocks.Lock(AdvisoryLockTable.computeLockId(key), isShared, AdvisoryLocks.Scope.SESSION);
+    }
+
+    private static Object resolveRequest(Object[] arguments, Connection connection) {
+        if (!connection.site.lease.isCurrent()) {
+            throw Futures.createUnreachableError();
+        }
+        long maxAgeSeconds = arguments.length == 1 ? Long.MAX_VALUE : (Long) arguments[1];
+        return Futures.getResult(new RequestResolver(connection).resolve((String) arguments[0], maxAgeSeconds))
+                ? "committed"
+                : "aborted";
     }
 
     private static Outcome apply(Message message, Connection connection) {

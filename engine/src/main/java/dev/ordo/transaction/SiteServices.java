@@ -35,6 +35,9 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,10 @@ final class SiteServices {
     final Counters counters = new Counters();
     final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
     final HotRows hotRows = new HotRows();
+
+    /** The workers that wait for an advisory lock. */
+    final Map<Long, Thread> lockWaitersByTicket = new ConcurrentHashMap<>();
+
     final SiteFunctions functions;
     final SqlEngine sqlEngine;
     final CatalogStore catalogStore;
@@ -85,6 +92,7 @@ final class SiteServices {
         sqlEngine = new SqlEngine(functions.getSiteObjects());
         catalogStore = new CatalogStore(SystemRelations.ALL);
         stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
+        stateMachine.getLocks().setTicketListener(ticket -> LockSupport.unpark(lockWaitersByTicket.get(ticket)));
         submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());
         digests = new DigestMonitor(config.siteId(), cluster);
         lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, submitter, digests, rowIds);

@@ -67,6 +67,14 @@ public final class Transaction {
     private long retainedByteCount;
     private boolean isEnded;
 
+    /** Whether DML or DDL has run, even on no row. A query counts only by its writes: it may just call nextval. */
+    private boolean hasRunUpdate;
+
+    private boolean expectsUpdate;
+
+    /** The request id that the snapshot showed to be unused. */
+    private @Nullable String checkedRequestId;
+
     /** The streaming results that hold memory, or null if there has been none. */
     private @Nullable List<Remainder> openRemainders;
 
@@ -107,18 +115,33 @@ public final class Transaction {
         return recording == null ? 0 : recording.getWriteByteCount();
     }
 
-    /** Replaces the options. After the first statement, only a change to read-only is allowed. */
+    /** Returns whether it has written, or run DML or DDL. Only such a transaction uses its request id. */
+    public boolean hasRunUpdate() {
+        return hasRunUpdate || hasWrites();
+    }
+
+    /** Makes reads refuse a request id that has an outcome too, before they show a retry its own earlier effects. */
+    public void expectUpdate() {
+        expectsUpdate = true;
+    }
+
+    /** Replaces the options. After the first statement, only a change to read-only, or of an unused request id, is allowed. */
     public void setOptions(TransactionOptions newOptions) {
         if (recording != null && !newOptions.equals(options)) {
-            TransactionOptions readOnlyOptions =
-                    new TransactionOptions(options.consistency(), options.minSeqno(), options.requestId(), true);
-            if (!newOptions.equals(readOnlyOptions)) {
+            TransactionOptions allowedOptions = new TransactionOptions(
+                    options.consistency(),
+                    options.minSeqno(),
+                    (hasRunUpdate() ? options : newOptions).requestId(),
+                    options.isReadOnly() || newOptions.isReadOnly());
+            if (!newOptions.equals(allowedOptions)) {
                 throw new SqlException(
                         SqlState.ACTIVE_SQL_TRANSACTION,
-                        "read-write mode, ordo.read_mode, ordo.min_seqno and ordo.request_id must be set before the"
-                                + " transaction's first query");
+                        "read-write mode, ordo.read_mode and ordo.min_seqno must be set before the transaction's first"
+                                + " query, and ordo.request_id before its first update");
             }
-            recording.forbidWrites();
+            if (newOptions.isReadOnly()) {
+                recording.forbidWrites();
+            }
         }
         options = newOptions;
     }
@@ -140,6 +163,7 @@ public final class Transaction {
         boolean isConfirmed = isStateConfirmed();
         try {
             if (current != null) {
+                context.lockVisibility.catchUp(current, context.getTransactionTimestamp(), mode);
                 return runGuarded(current, mode, () -> operation.run(current, context));
             }
             return site.readLatest(mode, transaction -> {
@@ -174,6 +198,8 @@ public final class Transaction {
             site.admission.checkFirstWrite();
         }
         QueryResult result = runGuarded(current, mode, () -> runStatement(statement, parameters, current));
+        hasRunUpdate |=
+                isUpdate && result.isBuffered() && !result.getCommandTag().startsWith("SELECT");
         current.endStep(current.isRecording() ? context.captureStatement(statement, parameters, result) : null);
         return result;
     }
@@ -185,8 +211,16 @@ public final class Transaction {
     public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, ReadMode mode) {
         RecordingTransaction current = enterStatement(isUpdate, mode);
         T result = runGuarded(current, mode, () -> operation.run(current, context));
+        hasRunUpdate |= isUpdate;
         current.endStep(null);
         return result;
+    }
+
+    /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
+    public void checkFetchAllowed() {
+        if (gate.checkOpen(options, true, false) || isSnapshotStale) {
+            connection.client.sendStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
+        }
     }
 
     /** Records that the client has received, or may have received, the results of all statements so far. */
@@ -225,7 +259,7 @@ public final class Transaction {
      */
     public CompletableFuture<Long> commit(ReadMode mode) {
         RecordingTransaction current = recording;
-        if (current == null || (current.getWriteCount() == 0 && options.requestId() == null)) {
+        if (current == null || !needsOrder()) {
             rollback();
             return CompletableFuture.completedFuture(snapshotSeqno);
         }
@@ -234,7 +268,7 @@ public final class Transaction {
         }
         CompletableFuture<Long> outcome;
         try {
-            connection.checkSessionLocks(mode);
+
             // Replay finds the role by its name, which may denote another role by now.
             connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
             closeRemainders();
@@ -244,7 +278,12 @@ public final class Transaction {
                 current.endStep(null);
             }
             outcome = site.committer.commit(
-                    current, context.getTransactionTimestamp(), getRequestKey(), connection, gate);
+                    current,
+                    context.getTransactionTimestamp(),
+                    getRequestKey(),
+                    connection.createGuards(getUsedRequestId()),
+                    connection,
+                    gate);
         } catch (SqlException e) {
             rollback();
             return CompletableFuture.failedFuture(e);
@@ -270,8 +309,31 @@ public final class Transaction {
         return true;
     }
 
-    private byte @Nullable [] getRequestKey() {
+    /** A lock's holder that read an older snapshot is certified or replayed, even without writes. */
+    private boolean needsOrder() {
+        return hasWrites()
+                || getUsedRequestId() != null
+                || (context.lockVisibility.missesPredecessor() && connection.getTransactionLockCount() > 0);
+    }
+
+    private @Nullable String getUsedRequestId() {
+        return hasRunUpdate() ? options.requestId() : null;
+    }
+
+    private void checkRequestUnused(RecordingTransaction current, ReadMode mode) {
         String requestId = options.requestId();
+        if (requestId != null && !requestId.equals(checkedRequestId)) {
+            byte[] requestKey = RequestTable.createRequestKey(connection.client.getUserName(), requestId);
+            SqlException refusal = RequestTable.findRefusal(current.getSnapshot(), requestKey, mode);
+            if (refusal != null) {
+                throw refusal;
+            }
+            checkedRequestId = requestId;
+        }
+    }
+
+    private byte @Nullable [] getRequestKey() {
+        String requestId = getUsedRequestId();
         return requestId == null ? null : RequestTable.createRequestKey(connection.client.getUserName(), requestId);
     }
 
@@ -293,6 +355,10 @@ public final class Transaction {
                     "transaction aborted: its snapshot is older than maxAgeSeconds=%d; split the transaction"
                             .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
         }
+        context.lockVisibility.catchUp(current, context.getTransactionTimestamp(), mode);
+        if ((isUpdate || expectsUpdate) && !options.isReadOnly()) {
+            checkRequestUnused(current, mode);
+        }
         if (isStale || isSnapshotStale) {
             context.setStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
         }
@@ -304,18 +370,9 @@ public final class Transaction {
     }
 
     private RecordingTransaction takeSnapshot(ReadMode mode) {
-        byte[] requestKey = getRequestKey();
         boolean isConfirmed = isStateConfirmed();
         Snapshot snapshot = site.store.acquireSnapshot();
-        try {
-            SqlException refusal = requestKey == null ? null : RequestTable.findRefusal(snapshot, requestKey, mode);
-            if (refusal != null) {
-                throw refusal;
-            }
-        } catch (RuntimeException e) {
-            snapshot.close();
-            throw e;
-        }
+
         snapshotSeqno = snapshot.getSeqno();
         recording = new RecordingTransaction(
                 site, snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode, options.isReadOnly());

@@ -46,6 +46,8 @@ class MessageCodecTest {
                 new Message.Define(new StatementDefinition(KEY)),
                 new Message.SetReplay(true),
                 new Message.SetRequestRetention(60),
+                new Message.AcquireLock(-7, 8, 9, true, false),
+                new Message.ReleaseLocks(List.of(8L, -1L)),
                 new Message.ChangeLock(-1, -2, true),
                 new Message.Command(KEY));
         assertThat(messages.stream().map(Object::getClass).distinct())

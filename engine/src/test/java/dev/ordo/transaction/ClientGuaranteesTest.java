@@ -386,4 +386,40 @@ class ClientGuaranteesTest {
         cluster.settle();
         assertThat(reader.run(READ)).containsExactly("2");
     }
+
+    @Test
+    void neverResolvesAnExpiredCommitAsAborted() {
+        cluster.apply(new Message.SetRequestRetention(10));
+        writer.options = withRequestId("sale-1");
+        writer.run(INCREMENT);
+        cluster.runFor(Duration.ofSeconds(25));
+
+        assertThat(catchError(() -> reader.resolveRequest("sale-1")).code()).isEqualTo("OD003");
+        assertThat(reader.resolveRequest("sale-2")).isFalse();
+    }
+
+    @Test
+    void endsTheLeaseWhenOnlyTheWallClockHasAdvanced() {
+        cluster.getSite(2).setCutOff(true);
+        cluster.getSite(2).wallClockOffsetMicros += 10_000_000;
+
+        assertThat(cluster.getSite(2).engine.isCurrent()).isFalse();
+        cluster.getSite(2).setCutOff(false);
+        assertThat(measure(() -> reader.run(READ))).isPositive();
+    }
+
+    @Test
+    void refusesOrMarksAFetchAtACutOffSite() {
+        TestClient staleReader = cluster.connect(2);
+        staleReader.options = withConsistency(ReadConsistency.STALE);
+        staleReader.execute(READ);
+        reader.execute(READ);
+        cluster.getSite(2).setCutOff(true);
+        cluster.runFor(BOUND);
+
+        assertThat(catchError(reader.getTransaction()::checkFetchAllowed).code())
+                .isEqualTo("57P03");
+        staleReader.getTransaction().checkFetchAllowed();
+        assertThat(staleReader.notices).singleElement().asString().startsWith("WARNING: stale read");
+    }
 }

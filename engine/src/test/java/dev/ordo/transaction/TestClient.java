@@ -102,7 +102,7 @@ final class TestClient extends SystemClient {
     }
 
     boolean resolveRequest(String requestId) {
-        return cluster.await(connection.resolveRequest(requestId));
+        return cluster.await(new RequestResolver(connection).resolve(requestId, Long.MAX_VALUE));
     }
 
     void rollback() {

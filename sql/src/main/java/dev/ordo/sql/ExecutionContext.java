@@ -61,6 +61,11 @@ public interface ExecutionContext extends FunctionContext {
         return () -> {};
     }
 
+    /** Returns null below cluster version 3, where a transaction-level lock is a key that certification checks. */
+    default @Nullable TransactionLocks getTransactionLocks() {
+        return null;
+    }
+
     /** Returns the rows of the {@link SiteObjects.Relation} called name. */
     List<@Nullable Object[]> readSiteRelation(String name);
 

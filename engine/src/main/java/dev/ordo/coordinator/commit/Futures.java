@@ -32,8 +32,14 @@ public final class Futures {
     }
 
     /** Runs action when future completes, and logs an exception that would otherwise be lost. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The returned future cannot fail.
     public static <T extends @Nullable Object> void whenDone(CompletableFuture<T> future, Consumer<T> action) {
+        whenDone(future, action, _ -> {});
+    }
+
+    /** For an action that answers a client without a timeout: if it throws, failureHandler answers instead. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The returned future cannot fail.
+    public static <T extends @Nullable Object> void whenDone(
+            CompletableFuture<T> future, Consumer<T> action, Consumer<Throwable> failureHandler) {
         future.handle((value, failure) -> {
             try {
                 if (failure != null) {
@@ -42,6 +48,7 @@ public final class Futures {
                 action.accept(value);
             } catch (RuntimeException | Error e) {
                 LOGGER.error("a completion callback failed", e);
+                failureHandler.accept(e);
             }
             return true;
         });

@@ -55,6 +55,9 @@ public final class LeaseKeeper {
 
     private volatile long deadlineNanos;
 
+    /** The same deadline on the wall clock, which unlike the monotonic clock advances while the machine is suspended. */
+    private volatile long deadlineWallClockMicros;
+
     /** The deadline of the last lease that was usable on arrival. Renewals that arrive too late do not prolong a wait. */
     private volatile long graceStartNanos;
 
@@ -97,12 +100,18 @@ public final class LeaseKeeper {
     }
 
     public boolean isCurrent() {
-        return scheduler.getNanoTime() - deadlineNanos < 0 && !isRevoked;
+        return getRemainingNanos() > 0 && !isRevoked;
     }
 
     /** Returns whether the lease will outlast the start of a statement. */
     public boolean isUsable() {
-        return deadlineNanos - scheduler.getNanoTime() > MIN_REMAINING_NANOS && !isRevoked;
+        return getRemainingNanos() > MIN_REMAINING_NANOS && !isRevoked;
+    }
+
+    private long getRemainingNanos() {
+        return Math.min(
+                deadlineNanos - scheduler.getNanoTime(),
+                TimeUnit.MICROSECONDS.toNanos(deadlineWallClockMicros - scheduler.getWallClockMicros()));
     }
 
     public boolean hasHeldLease() {
@@ -131,7 +140,7 @@ public final class LeaseKeeper {
     /** Returns the warning that marks a result read at snapshotSeqno without a lease. */
     public SqlException createStaleWarning(long snapshotSeqno) {
         long ageMillis = hasHeldLease
-                ? TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - (deadlineNanos - DURATION_NANOS))
+                ? TimeUnit.NANOSECONDS.toMillis(DURATION_NANOS - getRemainingNanos())
                 : Math.max(0, scheduler.getWallClockMicros() / 1000 - storedOrderedTimeMillis);
         return new SqlException(
                         SqlState.WARNING,
@@ -154,7 +163,9 @@ public final class LeaseKeeper {
                     stateMachine.getClusterVersion() >= UPTIME_CLUSTER_VERSION
                             ? TimeUnit.NANOSECONDS.toMicros(nowNanos - startNanos)
                             : 0);
-            Futures.whenDone(submitter.submit(message), delivery -> handleDelivery(delivery, nowNanos));
+            Futures.whenDone(
+                    submitter.submit(message),
+                    delivery -> handleDelivery(delivery, nowNanos, message.wallClockMillis()));
         }
         if (cluster.hasMajority()) {
             lastMajorityNanos = nowNanos;
@@ -172,12 +183,14 @@ public final class LeaseKeeper {
         scheduler.schedule(this::signalChange, 0);
     }
 
-    private void handleDelivery(Submitter.Delivery delivery, long sendNanos) {
+    private void handleDelivery(Submitter.Delivery delivery, long sendNanos, long sendWallClockMillis) {
         if (delivery instanceof Submitter.Applied applied) {
             if (applied.outcome() instanceof Outcome.Block block) {
                 rowIds.addBlock(block);
             }
             deadlineNanos = sendNanos + DURATION_NANOS;
+            deadlineWallClockMicros =
+                    TimeUnit.MILLISECONDS.toMicros(sendWallClockMillis) + TimeUnit.NANOSECONDS.toMicros(DURATION_NANOS);
             hasHeldLease = true;
             if (isUsable()) {
                 graceStartNanos = deadlineNanos;

@@ -54,7 +54,7 @@ public final class SettingValues {
         return base != null && base.get(setting).equals(get(setting)) ? getter.apply(base) : parser.apply(get(setting));
     }
 
-    private long parseNanos(Setting setting) {
+    public long parseNanos(Setting setting) {
         return TimeUnit.MILLISECONDS.toNanos(SettingParsers.parseMillis(get(setting)));
     }
 

@@ -190,7 +190,9 @@ public enum SqlState {
     /** Ordo's own code: a transaction with this {@code ordo.request_id} has already committed. */
     DUPLICATE_REQUEST("OD001"),
     /** Ordo's own code: this {@code ordo.request_id} was resolved as aborted and can never commit. */
-    REQUEST_ABORTED("OD002");
+    REQUEST_ABORTED("OD002"),
+    /** Ordo's own code: this {@code ordo.request_id} may have committed before the retention time. */
+    REQUEST_EXPIRED("OD003");
 
     private final String code;
 

@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
@@ -340,6 +341,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public DeferredConstraints getDeferredConstraints() {
         return context.getDeferredConstraints();
+    }
+
+    @Override
+    public @Nullable TransactionLocks getTransactionLocks() {
+        return context.getTransactionLocks();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.ordo.sql.executor;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -75,16 +76,15 @@ public final class StatefulFunctions {
         addSequenceFunctions(definitions);
         for (List<SqlType> types : List.of(List.of(Types.INT8), List.of(Types.INT4, Types.INT4))) {
             for (String suffix : List.of("", "_shared")) {
-                definitions.add(define(
-                        "pg_advisory_xact_lock" + suffix,
-                        types,
-                        Types.VOID,
-                        (execution, arguments) -> lock(execution, arguments, suffix.isEmpty(), "")));
+                definitions.add(define("pg_advisory_xact_lock" + suffix, types, Types.VOID, (execution, arguments) -> {
+                    acquireLock(execution, arguments, suffix.isEmpty(), true);
+                    return "";
+                }));
                 definitions.add(define(
                         "pg_try_advisory_xact_lock" + suffix,
                         types,
                         Types.BOOL,
-                        (execution, arguments) -> lock(execution, arguments, suffix.isEmpty(), true)));
+                        (execution, arguments) -> acquireLock(execution, arguments, suffix.isEmpty(), false)));
             }
         }
         return definitions;
@@ -166,8 +166,12 @@ public final class StatefulFunctions {
         return value;
     }
 
-    /** Reads the lock's key, and writes it if isExclusive, so that holders conflict in certification. Returns result. */
-    private static Object lock(Execution execution, @Nullable Object[] arguments, boolean isExclusive, Object result) {
+    private static boolean acquireLock(
+            Execution execution, @Nullable Object[] arguments, boolean isExclusive, boolean waits) {
+        TransactionLocks locks = execution.getTransactionLocks();
+        if (locks != null) {
+            return locks.acquire(arguments, !isExclusive, waits);
+        }
         long hash = 0;
         for (Object argument : arguments) {
             hash = (hash + (Long) requireNonNull(argument)) * 0x9E3779B97F4A7C15L;
@@ -181,6 +185,6 @@ public final class StatefulFunctions {
             execution.checkWriteAllowed("an advisory lock");
             execution.getTransaction().put(key, new byte[0]);
         }
-        return result;
+        return true;
     }
 }

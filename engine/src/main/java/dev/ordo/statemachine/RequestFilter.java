@@ -1,0 +1,48 @@
+package dev.ordo.statemachine;
+
+import com.google.common.hash.Hashing;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.Arrays;
+
+/**
+ * A blocked Bloom filter of all request ids that have ever committed. It tells an id that never committed from one whose
+ * row has expired. Each block is a row, which exists once one of its bits is set; all together hold 128 MiB.
+ */
+final class RequestFilter {
+    private static final int BLOCK_INDEX_BITS = 22;
+    private static final int BLOCK_BYTES = 32;
+
+    /** Each byte of a hash selects one bit of the block. */
+    private static final int BITS_PER_KEY = 6;
+
+    private RequestFilter() {}
+
+    static void add(StoreWriter writer, byte[] requestKey) {
+        byte[] key = getBlockKey(requestKey);
+        VersionedValue row = writer.get(key, ReadMode.BLOCKING);
+        writer.put(key, setBits(row == null ? new byte[BLOCK_BYTES] : row.value(), requestKey));
+    }
+
+    static boolean mayContain(StoreReader state, byte[] requestKey) {
+        VersionedValue row = state.get(getBlockKey(requestKey), ReadMode.BLOCKING);
+        return row != null && Arrays.equals(row.value(), setBits(row.value(), requestKey));
+    }
+
+    static byte[] getBlockKey(byte[] requestKey) {
+        int blockIndex = (int) (Hashes.mix(Hashes.hashBytes(requestKey)) >>> (Long.SIZE - BLOCK_INDEX_BITS));
+        return SystemKeys.begin(SystemKeys.REQUEST_FILTER).writeInt(blockIndex).toByteArray();
+    }
+
+    /** Returns a copy of block with the bits of requestKey. */
+    private static byte[] setBits(byte[] block, byte[] requestKey) {
+        byte[] result = block.clone();
+        long hash = Hashing.farmHashFingerprint64().hashBytes(requestKey).asLong();
+        for (int index = 0; index < BITS_PER_KEY; index++, hash >>>= Byte.SIZE) {
+            result[(int) (hash & 0xFF) / Byte.SIZE] |= (byte) (1 << (hash & 7));
+        }
+        return result;
+    }
+}

@@ -1,0 +1,271 @@
+package dev.ordo.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.AdvisoryLockTable;
+import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The advisory locks of one connection. Acquiring one blocks the calling worker for at least a round of the order. */
+final class AdvisoryLocks {
+    /** What a lock ends with. */
+    enum Scope {
+        TRANSACTION(Duration.ofSeconds(30)),
+        SESSION(Duration.ofMinutes(10));
+
+        /** Applies while {@code lock_timeout} is 0. */
+        final Duration defaultTimeout;
+
+        Scope(Duration defaultTimeout) {
+            this.defaultTimeout = defaultTimeout;
+        }
+    }
+
+    /** The result of an acquisition. */
+    enum Grant {
+        REFUSED,
+        IMMEDIATE,
+        AFTER_WAIT
+    }
+
+    record Lock(long id, boolean isShared, Scope scope) {}
+
+    private static final long RELEASE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long INTERRUPT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Each request has a ticket of its own, so that a delayed release cannot undo a later acquisition. */
+    private final Map<Lock, Multiset<Long>> ticketsByLock = new LinkedHashMap<>();
+
+    private final SiteServices site;
+    private final ClientContext client;
+    private final AdvisoryLockTable table;
+    private final long sessionId;
+
+    /** In the order of their acquisition. */
+    private final List<Lock> transactionLocks = new ArrayList<>();
+
+    private CompletableFuture<?> lastRelease = Futures.DONE;
+
+    AdvisoryLocks(SiteServices site, ClientContext client) {
+        this.site = site;
+        this.client = client;
+        this.table = site.stateMachine.getLocks();
+        this.sessionId = site.nextRandomLong();
+    }
+
+    Grant acquire(Lock lock, boolean waits) {
+        if (lock.scope() == Scope.TRANSACTION && ticketsByLock.containsKey(lock)) {
+            return Grant.IMMEDIATE;
+        }
+        if (reenter(lock)) {
+            return Grant.IMMEDIATE;
+        }
+        long startNanos = site.scheduler.getNanoTime();
+        Grant grant = request(lock, waits, startNanos);
+        while (grant == Grant.REFUSED && waits) {
+            pauseWait(lock, startNanos);
+            grant = request(lock, true, startNanos) == Grant.REFUSED ? Grant.REFUSED : Grant.AFTER_WAIT;
+        }
+        return grant;
+    }
+
+    /** Counts another acquisition if the order confirms that the session still holds lock. */
+    private boolean reenter(Lock lock) {
+        Multiset<Long> tickets = ticketsByLock.get(lock);
+        if (tickets == null) {
+            return false;
+        }
+        Futures.getOutcome(site.submitter.submit(new Message.Barrier()).join());
+        long ticket = Iterables.getLast(tickets.elementSet());
+        return table.isGranted(ticket) && tickets.add(ticket);
+    }
+
+    /** Despite waits, a request is refused below cluster version 3, and if this site drops out of the view. */
+    private Grant request(Lock lock, boolean waits, long startNanos) {
+        long ticket = site.nextRandomLong();
+        Message message = hasQueues()
+                ? new Message.AcquireLock(lock.id(), ticket, sessionId, lock.isShared(), waits)
+                : new Message.ChangeLock(lock.id(), ticket, true);
+        boolean isImmediate;
+        try {
+            isImmediate = ((Outcome.Answer)
+                            Futures.getOutcome(site.submitter.submit(message).join()))
+                    .value();
+            if (!isImmediate && !awaitGrant(lock, ticket, startNanos)) {
+                return Grant.REFUSED;
+            }
+        } catch (RuntimeException e) {
+            sendRelease(Map.of(ticket, lock));
+            throw e;
+        }
+        ticketsByLock.computeIfAbsent(lock, _ -> LinkedHashMultiset.create()).add(ticket);
+        if (lock.scope() == Scope.TRANSACTION) {
+            transactionLocks.add(lock);
+        }
+        return isImmediate ? Grant.IMMEDIATE : Grant.AFTER_WAIT;
+    }
+
+    private boolean awaitGrant(Lock lock, long ticket, long startNanos) {
+        site.lockWaitersByTicket.put(ticket, Thread.currentThread());
+        try {
+            while (table.isQueued(ticket)) {
+                pauseWait(lock, startNanos);
+            }
+        } finally {
+            site.lockWaitersByTicket.remove(ticket);
+        }
+        if (!table.isGranted(ticket)) {
+            return false;
+        }
+        long seqno = table.getChangeSeqno();
+        while (site.store.getPublishedSeqno() < seqno) {
+            checkConnected(lock);
+            site.seqnoWaiters
+                    .awaitSeqno(seqno, site.scheduler.getNanoTime() + INTERRUPT_CHECK_NANOS)
+                    .join();
+        }
+        return true;
+    }
+
+    /** Sleeps until the request may have been granted, or throws if the wait must end. */
+    private void pauseWait(Lock lock, long startNanos) {
+        client.checkInterrupted();
+        checkConnected(lock);
+        long timeoutNanos = client.getLockTimeoutNanos() > 0
+                ? client.getLockTimeoutNanos()
+                : lock.scope().defaultTimeout.toNanos();
+        if (site.scheduler.getNanoTime() - startNanos >= timeoutNanos) {
+            throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+                    .withDetail("Advisory lock %d was not free within timeoutMillis=%d."
+                            .formatted(lock.id(), TimeUnit.NANOSECONDS.toMillis(timeoutNanos)))
+                    .withHint("Raise lock_timeout to wait longer.");
+        }
+        LockSupport.parkNanos(INTERRUPT_CHECK_NANOS);
+    }
+
+    private void checkConnected(Lock lock) {
+        site.lease
+                .awaitUsable(false, site.scheduler.getNanoTime() + Submitter.DEFAULT_TIMEOUT_NANOS)
+                .join();
+        if (!site.lease.isCurrent()) {
+            throw Futures.createUnreachableError()
+                    .withDetail("The session was waiting for advisory lock %d.".formatted(lock.id()));
+        }
+    }
+
+    /** Undoes the oldest acquisition of a session-level lock, and returns whether the session still held it. */
+    boolean release(Lock lock) {
+        Multiset<Long> tickets = ticketsByLock.get(lock);
+        if (tickets == null) {
+            return false;
+        }
+        long ticket = tickets.iterator().next();
+        boolean wasHeld = table.isGranted(ticket);
+        if (tickets.remove(ticket, 1) == 1) {
+            sendRelease(Map.of(ticket, lock));
+            lastRelease.join();
+        }
+        if (tickets.isEmpty()) {
+            ticketsByLock.remove(lock);
+        }
+        return wasHeld;
+    }
+
+    /** Releases the session-level locks, without blocking. */
+    void releaseSessionLocks() {
+        releaseLocks(ticketsByLock.keySet().stream()
+                .filter(lock -> lock.scope() == Scope.SESSION)
+                .toList());
+    }
+
+    int getTransactionLockCount() {
+        return transactionLocks.size();
+    }
+
+    /** Releases the transaction's locks but the first keptCount, without blocking. */
+    void releaseTransactionLocks(int keptCount) {
+        if (transactionLocks.size() > keptCount) {
+            List<Lock> locks = transactionLocks.subList(keptCount, transactionLocks.size());
+            releaseLocks(locks);
+            locks.clear();
+        }
+    }
+
+    /** Returns a future that completes when the last release is in the order, or has timed out. */
+    CompletableFuture<?> getLastRelease() {
+        return lastRelease;
+    }
+
+    /** Returns the guards of the transaction's commit, or throws if a lock is known to be lost. */
+    CommitGuards createGuards(byte @Nullable [] roleRequestKey) {
+        List<Long> tickets = listTickets(ticketsByLock.keySet());
+        SqlException refusal = table.findRefusal(tickets);
+        if (refusal != null) {
+            throw refusal;
+        }
+        return new CommitGuards(roleRequestKey, tickets, listTickets(transactionLocks));
+    }
+
+    private List<Long> listTickets(Collection<Lock> locks) {
+        return locks.stream()
+                .flatMap(lock -> requireNonNull(ticketsByLock.get(lock)).elementSet().stream())
+                .toList();
+    }
+
+    /** A commit or a view change may have released some of them already. */
+    private void releaseLocks(List<Lock> locks) {
+        Map<Long, Lock> locksByTicket = new LinkedHashMap<>();
+        for (Lock lock : locks) {
+            requireNonNull(ticketsByLock.remove(lock)).elementSet().stream()
+                    .filter(table::isGranted)
+                    .forEach(ticket -> locksByTicket.put(ticket, lock));
+        }
+        sendRelease(locksByTicket);
+    }
+
+    private void sendRelease(Map<Long, Lock> locksByTicket) {
+        if (!hasQueues()) {
+            locksByTicket.forEach((ticket, lock) ->
+                    lastRelease = submitUntilApplied(new Message.ChangeLock(lock.id(), ticket, false)));
+        } else if (!locksByTicket.isEmpty()) {
+            lastRelease = submitUntilApplied(new Message.ReleaseLocks(List.copyOf(locksByTicket.keySet())));
+        }
+    }
+
+    /** Returns the future of the first attempt. */
+    private CompletableFuture<?> submitUntilApplied(Message release) {
+        CompletableFuture<Submitter.Delivery> attempt = site.submitter.submit(release);
+        Futures.whenDone(attempt, delivery -> {
+            if (!(delivery instanceof Submitter.Applied) && !site.lease.isRevoked()) {
+                site.scheduler.schedule(
+                        () -> {
+                            var _ = submitUntilApplied(release);
+                        },
+                        RELEASE_RETRY_NANOS);
+            }
+        });
+        return attempt;
+    }
+
+    private boolean hasQueues() {
+        return site.stateMachine.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION;
+    }
+}

@@ -1,0 +1,109 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.consistency.Attachments;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.RequestTable;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Makes the outcome of a request id final. Like a commit, the answer "committed" waits until the client sees that
+ * transaction at all of its sites. The futures fail with 57P03 if this site is cut off.
+ */
+final class RequestResolver {
+    private final SiteServices site;
+    private final ClientContext client;
+    private final Attachments.LocalClient requester;
+    private final long deadlineNanos;
+
+    RequestResolver(Connection connection) {
+        this.site = connection.site;
+        this.client = connection.client;
+        this.requester = connection.getLocalClient();
+        this.deadlineNanos = site.scheduler.getNanoTime() + Submitter.DEFAULT_TIMEOUT_NANOS;
+    }
+
+    /**
+     * Yields whether requestId has committed, for the session's user or for a role that the current role can act as.
+     * Otherwise it bars the id for all of them. It may read the disk.
+     *
+     * @param maxAgeSeconds the caller's upper bound on the time since the id's first use
+     */
+    CompletableFuture<Boolean> resolve(String requestId, long maxAgeSeconds) {
+        List<byte[]> requestKeys = listRequestKeys(requestId);
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            ClusterRecord record = ClusterRecord.read(snapshot, ReadMode.BLOCKING);
+            if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key))) {
+                return confirmCommit();
+            }
+            if (maxAgeSeconds >= record.getRequestRetentionSeconds()
+                    && requestKeys.stream().anyMatch(key -> RequestTable.mayHaveExpired(snapshot, record, key))) {
+                throw new SqlException(
+                                SqlState.REQUEST_EXPIRED,
+                                "the outcome of this request id is not known: it may have committed over retentionSeconds=%d ago"
+                                        .formatted(record.getRequestRetentionSeconds()))
+                        .withHint("If the request is younger, pass its age: ordo_resolve_request(id, seconds).");
+            }
+        }
+        List<CompletableFuture<Submitter.Delivery>> deliveries = requestKeys.stream()
+                .map(key -> site.submitter.submit(new Message.ResolveRequest(key)))
+                .toList();
+        return CompletableFuture.allOf(deliveries.toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> {
+                    for (CompletableFuture<Submitter.Delivery> delivery : deliveries) {
+                        if (((Outcome.Answer) Futures.getOutcome(delivery.join())).value()) {
+                            return awaitVisibility(delivery.join());
+                        }
+                    }
+                    // After a long pause of this process, a row may have expired between the snapshot and the messages.
+                    if (site.scheduler.getNanoTime() - deadlineNanos > Submitter.DEFAULT_TIMEOUT_NANOS) {
+                        throw Futures.createUnreachableError();
+                    }
+                    return CompletableFuture.completedFuture(false);
+                });
+    }
+
+    /** Yields true once all sites of the client show a commit that this site has applied. It never blocks. */
+    CompletableFuture<Boolean> confirmCommit() {
+        return site.submitter.submit(new Message.Barrier()).thenCompose(this::awaitVisibility);
+    }
+
+    private CompletableFuture<Boolean> awaitVisibility(Submitter.Delivery delivery) {
+        if (!(delivery instanceof Submitter.Applied applied)) {
+            throw Futures.createUnreachableError();
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        site.attachments.awaitVisibility(requester, applied.seqno(), deadlineNanos, isVisible -> {
+            if (isVisible) {
+                result.complete(true);
+            } else {
+                result.completeExceptionally(Futures.createUnreachableError());
+            }
+        });
+        return result;
+    }
+
+    private List<byte[]> listRequestKeys(String requestId) {
+        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        AccessControl access = new AccessControl(catalog, catalog.getRole(client.getRoleName()));
+        Stream<String> roleNames = catalog.getObjects(Role.class).stream()
+                .filter(role -> access.canActAs(role.oid()))
+                .map(Role::name);
+        return Stream.concat(Stream.of(client.getUserName()), roleNames)
+                .distinct()
+                .map(name -> RequestTable.createRequestKey(name, requestId))
+                .toList();
+    }
+}
