@@ -12,11 +12,11 @@ import dev.ordo.sql.ast.SessionStatement.Copy;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.ValueCodec;
+import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Transaction;
 import java.util.Arrays;
@@ -217,7 +217,7 @@ final class CopyLoad {
 
     private boolean tryBeginStaging(
             RowInserter partInserter, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
-        if (partInserter.hasSideEffects() || context.engine.getClusterVersion() < SemanticsVersion.STAGED_LOAD) {
+        if (partInserter.hasSideEffects() || context.engine.getClusterVersion() < StagedLoads.MIN_CLUSTER_VERSION) {
             return false;
         }
         stagedLoadOid = context.engine

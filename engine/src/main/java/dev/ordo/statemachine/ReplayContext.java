@@ -6,7 +6,6 @@ import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.IntervalStyle;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
 import java.util.HashMap;
@@ -142,18 +141,18 @@ final class ReplayContext implements ExecutionContext {
     }
 
     @Override
-    public int getSemanticsVersion() {
-        return Math.min(clusterVersion, SemanticsVersion.LATEST);
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     @Override
-    public boolean hasWorkBudget() {
-        return clusterVersion >= SemanticsVersion.WORK_BUDGET;
+    public boolean isReplay() {
+        return true;
     }
 
     @Override
     public void chargeBudget(long units) {
-        if (hasWorkBudget() && !workBudget.tryCharge(units)) {
+        if (!workBudget.tryCharge(units)) {
             throw new Abort("replay exceeds maxWorkUnits=" + MAX_WORK_UNITS);
         }
     }

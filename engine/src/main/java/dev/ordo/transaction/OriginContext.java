@@ -219,6 +219,11 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public int getClusterVersion() {
+        return connection.site.stateMachine.getClusterVersion();
+    }
+
+    @Override
     public String getRoleName() {
         return client.getRoleName();
     }

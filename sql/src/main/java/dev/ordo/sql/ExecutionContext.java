@@ -39,9 +39,14 @@ public interface ExecutionContext extends FunctionContext {
      */
     void chargeRows(int rowCount);
 
-    /** Returns whether every expression has to pass the work of processing its value to {@link #chargeBudget}. */
-    default boolean hasWorkBudget() {
+    /** Returns whether this is a replay, which runs only a subset of SQL and charges all of its work. */
+    default boolean isReplay() {
         return false;
+    }
+
+    /** Returns the version that all sites implement. It gates new catalog fields and changes of the replayable subset. */
+    default int getClusterVersion() {
+        return Integer.MAX_VALUE;
     }
 
     /**

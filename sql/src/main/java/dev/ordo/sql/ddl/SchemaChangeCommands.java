@@ -18,7 +18,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
-import dev.ordo.sql.type.SemanticsVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -227,9 +226,7 @@ final class SchemaChangeCommands {
 
     /** Cancels the change with {@code oid}, or all expired ones if {@code oid} is 0. */
     void cancel(int oid) {
-        if (oid != 0
-                && !(context.getCatalog().findObject(oid) instanceof SchemaChange)
-                && context.execution.getSemanticsVersion() >= SemanticsVersion.STAGED_LOAD) {
+        if (oid != 0 && !(context.getCatalog().findObject(oid) instanceof SchemaChange)) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "schema change " + oid + " does not exist")
                     .withHint("The view ordo_schema_changes lists the unfinished changes.");
         }

@@ -99,7 +99,7 @@ final class PlanCache implements StatementRunner {
 
     /** Creates an environment that is not cached, for a catalog in the middle of a DDL statement. */
     Environment createEnvironment(Catalog catalog, Execution execution) {
-        return new Environment(catalog, functions, siteObjects, execution.getSemanticsVersion());
+        return new Environment(catalog, functions, siteObjects, execution.getClusterVersion(), execution.isReplay());
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -108,7 +108,8 @@ final class PlanCache implements StatementRunner {
         for (int i = 0; i < known.size(); i++) {
             Environment environment = known.get(i).environment;
             if (environment.getCatalog() == execution.getCatalog()
-                    && environment.getSemanticsVersion() == execution.getSemanticsVersion()) {
+                    && environment.getClusterVersion() == execution.getClusterVersion()
+                    && environment.isReplay() == execution.isReplay()) {
                 return known.get(i);
             }
         }

@@ -2,15 +2,13 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
 import org.jspecify.annotations.Nullable;
 
 /** The context of computations that cannot depend on a session, such as the folding of immutable functions. */
 public final class ConstantContext implements FunctionContext {
-    public static final ConstantContext INSTANCE =
-            new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, SemanticsVersion.LATEST);
+    public static final ConstantContext INSTANCE = new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE);
 
     private static final SqlTimeZone OTHER_TIME_ZONE = SqlTimeZone.ofOffset(-43_020);
     private static final int MAX_VALUE_BYTES = 1 << 20;
@@ -21,34 +19,24 @@ public final class ConstantContext implements FunctionContext {
     private final SqlTimeZone timeZone;
     private final @Nullable WorkBudget budget;
     private final long maxResultBytes;
-    private final int semanticsVersion;
 
-    private ConstantContext(
-            SqlTimeZone timeZone, @Nullable WorkBudget budget, long maxResultBytes, int semanticsVersion) {
+    private ConstantContext(SqlTimeZone timeZone, @Nullable WorkBudget budget, long maxResultBytes) {
         this.timeZone = timeZone;
         this.budget = budget;
         this.maxResultBytes = maxResultBytes;
-        this.semanticsVersion = semanticsVersion;
     }
 
     /**
      * Creates the context of one folding. It raises 0A000, which leaves the expression to the execution, past budget or
      * for a result that is more than 1 MiB larger than allowedResultBytes.
      */
-    public static ConstantContext createForFolding(WorkBudget budget, long allowedResultBytes, int semanticsVersion) {
-        return semanticsVersion >= SemanticsVersion.WORK_BUDGET
-                ? new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, semanticsVersion)
-                : new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, semanticsVersion);
+    public static ConstantContext createForFolding(WorkBudget budget, long allowedResultBytes) {
+        return new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES);
     }
 
     /** A result that differs between this context and the returned one depends on the time zone. */
     public ConstantContext withOtherTimeZone() {
-        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, semanticsVersion);
-    }
-
-    @Override
-    public int getSemanticsVersion() {
-        return semanticsVersion;
+        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes);
     }
 
     @Override

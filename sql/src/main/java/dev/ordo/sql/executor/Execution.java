@@ -13,7 +13,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.IntervalStyle;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -39,8 +38,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private final StatementRunner runner;
     private final CatalogStore catalogStore;
     private final ExecutionContext context;
-    private final boolean hasWorkBudget;
-    private final int semanticsVersion;
+    private final boolean isReplay;
+    private final int clusterVersion;
     private KeyValueTransaction transaction;
     private Catalog catalog;
     private String sessionRoleName;
@@ -75,8 +74,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
         this.catalogStore = catalogStore;
         this.transaction = transaction;
         this.context = context;
-        this.hasWorkBudget = context.hasWorkBudget();
-        this.semanticsVersion = context.getSemanticsVersion();
+        this.isReplay = context.isReplay();
+        this.clusterVersion = context.getClusterVersion();
         this.catalog = catalogStore.load(transaction);
         context.checkRole(catalog);
         this.sessionRoleName = context.getRoleName();
@@ -238,20 +237,20 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public void reserveResult(long byteCount) {
-        if (byteCount > RESERVATION_STEP_BYTES && getSemanticsVersion() >= SemanticsVersion.WORK_BUDGET) {
+        if (byteCount > RESERVATION_STEP_BYTES) {
             Values.checkMemory(byteCount);
             reserveValue(byteCount);
         }
     }
 
     @Override
-    public int getSemanticsVersion() {
-        return semanticsVersion;
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     @Override
-    public boolean hasWorkBudget() {
-        return hasWorkBudget;
+    public boolean isReplay() {
+        return isReplay;
     }
 
     @Override
@@ -261,7 +260,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Charges the work of processing value once to the budget, if there is one. */
     void chargeValue(@Nullable Object value) {
-        if (hasWorkBudget) {
+        if (isReplay) {
             context.chargeBudget(WorkBudget.estimateWork(value));
         }
     }

@@ -5,20 +5,20 @@ import java.util.List;
 
 /** A plan with everything that it was made for. */
 public record PlanVersion(
-        StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath, int semanticsVersion) {
+        StatementPlan plan, Catalog catalog, String roleName, List<String> searchPath, int clusterVersion) {
     public PlanVersion(StatementPlan plan, Execution execution) {
         this(
                 plan,
                 execution.getCatalog(),
                 execution.getRoleName(),
                 execution.getSearchPath(),
-                execution.getSemanticsVersion());
+                execution.getClusterVersion());
     }
 
     @SuppressWarnings("ReferenceEquality")
     public boolean isValidFor(Execution execution) {
         return catalog == execution.getCatalog()
-                && semanticsVersion == execution.getSemanticsVersion()
+                && clusterVersion == execution.getClusterVersion()
                 && roleName.equals(execution.getRoleName())
                 && searchPath.equals(execution.getSearchPath());
     }

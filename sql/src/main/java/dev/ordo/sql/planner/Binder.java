@@ -7,12 +7,12 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Subquery;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
@@ -32,6 +32,7 @@ final class Binder {
     private static final int MAX_DEPTH = 400;
     private static final int MAX_SLOTS = 100_000;
     private static final int MAX_STEPS = 4_000_000;
+    private static final int MAX_REPLAY_STEPS = 20_000;
 
     final Environment environment;
     final Catalog catalog;
@@ -112,9 +113,15 @@ final class Binder {
         return new Scalar.Slot(type, index, name);
     }
 
-    /** Returns whether the statement follows the behavior that version, one of {@link SemanticsVersion}, introduced. */
-    boolean hasSemantics(int version) {
-        return environment.getSemanticsVersion() >= version;
+    /** Keeps the statement, which uses construct, from being replayed. Its first execution is not affected. */
+    void denyReplay(String construct) {
+        if (environment.isReplay()) {
+            throw ReplayDeniedException.forConstruct(construct);
+        }
+    }
+
+    int getStepCount() {
+        return stepCount;
     }
 
     int allocateState() {
@@ -149,6 +156,9 @@ final class Binder {
 
     void chargeSteps(int count) {
         stepCount += count;
+        if (stepCount > MAX_REPLAY_STEPS && environment.isReplay()) {
+            throw ReplayDeniedException.forLimit("maxPlanningSteps", MAX_REPLAY_STEPS);
+        }
         checkLimit(stepCount, MAX_STEPS, "maxPlanningSteps");
     }
 

@@ -15,7 +15,6 @@ import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -199,14 +198,13 @@ final class Coercions {
     }
 
     private ConstantContext createFoldingContext(long allowedResultBytes) {
-        return ConstantContext.createForFolding(
-                foldingBudget, allowedResultBytes, binder.environment.getSemanticsVersion());
+        return ConstantContext.createForFolding(foldingBudget, allowedResultBytes);
     }
 
     /** Accounts for value, which has been parsed from the literal text. */
     void chargeLiteral(String text, Object value) {
         long excessBytes = Values.estimateSize(value) - text.length() * VALUE_BYTES_PER_LITERAL_CHARACTER;
-        if (excessBytes > 0 && binder.hasSemantics(SemanticsVersion.WORK_BUDGET)) {
+        if (excessBytes > 0) {
             binder.chargeSteps(Ints.saturatedCast(excessBytes / 4));
         }
     }

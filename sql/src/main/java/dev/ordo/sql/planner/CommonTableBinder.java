@@ -8,7 +8,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.CommonTables;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,7 +39,7 @@ final class CommonTableBinder {
     CommonTableBinder(Binder binder, WithClause with, Scope outerScope, boolean isTopLevel) {
         this.binder = binder;
         this.scope = outerScope;
-        if (with.isRecursive() && binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)) {
+        if (with.isRecursive()) {
             // Each name is visible in all of the clause, where it would otherwise denote a table of that name.
             for (CommonTableExpression expression : with.expressions()) {
                 scope = define(scope, expression.name(), () -> {

@@ -9,7 +9,6 @@ import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -80,7 +79,7 @@ final class ComparisonBinder {
         Scalar right = expressions.bind(test.right());
         if (test.left() instanceof Expression.NullLiteral || test.right() instanceof Expression.NullLiteral) {
             Scalar operand = test.left() instanceof Expression.NullLiteral ? right : left;
-            return operand.getType().kind() == TypeKind.RECORD && binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
+            return operand.getType().kind() == TypeKind.RECORD
                     ? Construct.createPresenceTest(operand)
                     : Construct.createNot(Construct.createNullTest(operand, false));
         }

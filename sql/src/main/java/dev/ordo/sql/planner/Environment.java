@@ -15,12 +15,19 @@ public final class Environment {
     private final Catalog catalog;
     private final FunctionRegistry functions;
     private final SiteObjects siteObjects;
-    private final int semanticsVersion;
+    private final int clusterVersion;
+    private final boolean isReplay;
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
     private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
 
-    public Environment(Catalog catalog, FunctionRegistry functions, SiteObjects siteObjects, int semanticsVersion) {
-        this.semanticsVersion = semanticsVersion;
+    public Environment(
+            Catalog catalog,
+            FunctionRegistry functions,
+            SiteObjects siteObjects,
+            int clusterVersion,
+            boolean isReplay) {
+        this.isReplay = isReplay;
+        this.clusterVersion = clusterVersion;
         this.catalog = catalog;
         this.functions = functions;
         this.siteObjects = siteObjects;
@@ -30,8 +37,13 @@ public final class Environment {
         return catalog;
     }
 
-    public int getSemanticsVersion() {
-        return semanticsVersion;
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    /** Returns whether the plans are for replay, and so are restricted to the replayable subset. */
+    public boolean isReplay() {
+        return isReplay;
     }
 
     FunctionRegistry getFunctions() {

@@ -17,7 +17,6 @@ import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Numerics;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -226,7 +225,7 @@ final class ExpressionBinder {
     /** Binds {@code name.*} where it is one value, as an operand or an argument. */
     private Scalar bindStarValue(Expression.Star star) {
         String name = star.table();
-        if (name == null || !binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)) {
+        if (name == null) {
             return createRow(expandStar(star));
         }
         Scope.RangeVariable relation = scope.findVariable(star.schema(), name);
@@ -243,12 +242,11 @@ final class ExpressionBinder {
 
     /** Keeps value, if it is a row, from being compared field by field as a row constructor is. */
     private Scalar toRecordValue(Scalar value) {
-        return Construct.hasKind(value, Construct.Kind.ROW) && binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
-                ? Construct.createOpaque(value)
-                : value;
+        return Construct.hasKind(value, Construct.Kind.ROW) ? Construct.createOpaque(value) : value;
     }
 
     private Scalar bindWholeRow(Scope.RangeVariable relation) {
+        binder.denyReplay("a whole-row reference");
         relation.columns().forEach(binder::readColumn);
         if (relation.isScalar()) {
             return relation.columns().getFirst().value();

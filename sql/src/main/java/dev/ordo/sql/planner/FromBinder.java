@@ -23,7 +23,6 @@ import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Scope.RangeVariable;
-import dev.ordo.sql.type.SemanticsVersion;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -315,10 +314,8 @@ final class FromBinder {
 
     /** Returns side as the side of an outer join that is extended with nulls. */
     private BoundFrom makeNullable(BoundFrom side) {
-        boolean needsMarker = binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
-                && side.variables.stream()
-                        .anyMatch(
-                                variable -> variable.table() == null && !variable.isNullable() && !variable.isScalar());
+        boolean needsMarker = side.variables.stream()
+                .anyMatch(variable -> variable.table() == null && !variable.isNullable() && !variable.isScalar());
         Scalar.Slot marker = needsMarker ? new Scalar.Slot(Types.BOOL, binder.allocateSlots(1), "present") : null;
         return new BoundFrom(
                 marker == null

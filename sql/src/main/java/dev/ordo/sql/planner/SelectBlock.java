@@ -5,7 +5,6 @@ import dev.ordo.sql.executor.AggregateCall;
 import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
-import dev.ordo.sql.type.SemanticsVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -64,8 +63,7 @@ final class SelectBlock {
     /** Returns the slot of the result of call, or of an equivalent earlier one. */
     Scalar addAggregate(AggregateCall call) {
         binder.chargeSteps(aggregates.size());
-        boolean isShareable = !binder.hasSemantics(SemanticsVersion.WHOLE_ROW_VALUES)
-                || call.getExpressions().stream().noneMatch(Scalar::isVolatile);
+        boolean isShareable = call.getExpressions().stream().noneMatch(Scalar::isVolatile);
         AggregateCall added = aggregates.stream()
                 .filter(other -> isShareable && call.isEquivalent(other))
                 .findFirst()

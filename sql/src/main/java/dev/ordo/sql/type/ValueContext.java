@@ -34,11 +34,6 @@ public interface ValueContext {
         Values.checkMemory(byteCount);
     }
 
-    /** Returns the {@link SemanticsVersion} to follow. */
-    default int getSemanticsVersion() {
-        return SemanticsVersion.LATEST;
-    }
-
     /** Returns how many more digits a numeric may have than its input has bytes, through its exponent. */
     default int getMaxImpliedDigits() {
         return Integer.MAX_VALUE;
