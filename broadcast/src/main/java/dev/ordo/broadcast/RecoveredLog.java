@@ -80,7 +80,13 @@ public final class RecoveredLog {
         return hasBase && (firstSeqno == 0 || isSuperseded);
     }
 
-    long getLastSeqno() {
+    public long getLastView() {
+        return unstableEntries.isEmpty()
+                ? stableState.getView()
+                : unstableEntries.getLast().view();
+    }
+
+    public long getLastSeqno() {
         return stableState.getSeqno() + unstableEntries.size();
     }
 

@@ -159,11 +159,12 @@ final class Rejoining {
         wasIncarnationStable = isIncarnationStable();
     }
 
-    /** A peer that has run for long enough shows that the outage was not total, or that the wait is over. */
+    /** A new cluster does not wait. A peer that has run for long shows that the outage was partial, or the wait is over. */
     private boolean awaitsAbsentVoters() {
         long reportedSet =
                 peers.selectWithSelf(peer -> peer.isConnected && !peer.lastPosition.isAfter(log.getLastPosition()));
-        return (log.getVoterSet() & ~reportedSet) != SiteSet.EMPTY
+        return election.getView() != 0
+                && (log.getVoterSet() & ~reportedSet) != SiteSet.EMPTY
                 && Math.max(site.getElapsedNanos(), longestPeerUptimeNanos)
                         < ABSENT_VOTER_TIMEOUTS * site.failureTimeoutNanos;
     }

@@ -7,6 +7,7 @@ import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.transaction.Engine;
 import java.io.IOException;
@@ -67,24 +68,42 @@ public final class Backup {
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
             Path store = directory.resolve(STORE_DIRECTORY);
             creator.createStore(store);
-            Backup backup = new Backup(
-                    directory,
-                    new Manifest(
-                            FORMAT_VERSION,
-                            StoreFiles.readSeqno(store),
-                            Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
-                            CheckpointFile.describeDirectory(store)));
+            Backup backup = new Backup(directory, describeStore(store));
             backup.verifyFiles(threadCount);
-            Path manifestFile = directory.resolve(MANIFEST_FILE);
-            Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(backup.manifest));
-            StateFile.syncPath(manifestFile);
-            StateFile.syncPath(directory);
-            StateFile.syncPath(directory.toAbsolutePath().resolveSibling("."));
+            backup.writeManifest();
             return backup;
         } catch (IOException | RuntimeException e) {
             StoreDirectories.deleteRecursively(directory);
             throw e;
         }
+    }
+
+    /** Makes the closed store a backup in the new {@code directory}, unverified. One that does not open gets no manifest. */
+    static void moveStoreInto(Path directory, Path store) throws IOException {
+        PrivateFiles.createDirectories(directory);
+        Lineage.clearOrigin(store);
+        try {
+            new Backup(directory, describeStore(store)).writeManifest();
+        } catch (StorageException _) {
+            StateFile.syncPath(directory.resolveSibling("."));
+        }
+        StoreDirectories.moveDurably(store, directory.resolve(STORE_DIRECTORY));
+    }
+
+    private static Manifest describeStore(Path store) throws IOException {
+        return new Manifest(
+                FORMAT_VERSION,
+                StoreFiles.readSeqno(store),
+                Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(),
+                CheckpointFile.describeDirectory(store));
+    }
+
+    private void writeManifest() throws IOException {
+        Path manifestFile = directory.resolve(MANIFEST_FILE);
+        Files.write(manifestFile, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
+        StateFile.syncPath(manifestFile);
+        StateFile.syncPath(directory);
+        StateFile.syncPath(directory.toAbsolutePath().resolveSibling("."));
     }
 
     /** Reads the manifest in {@code directory}, and checks every byte of the backup against its checksums. */

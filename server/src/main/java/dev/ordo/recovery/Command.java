@@ -14,7 +14,8 @@ sealed interface Command {
     /** The origin is still computing its checksum for {@code seqno}. */
     record ReportProgress(long seqno) implements Command {}
 
-    record ReportChecksum(long seqno, StateChecksum checksum) implements Command {}
+    /** The {@link Lineage} is 0 if the sender does not track it. */
+    record ReportChecksum(long seqno, StateChecksum checksum, int lineageSiteId) implements Command {}
 
     /** The origin could not read its rows at {@code seqno}. */
     record ReportDamage(long seqno) implements Command {}
@@ -25,12 +26,13 @@ sealed interface Command {
             case Barrier _ -> writer.writeByte(0);
             case StartVerification _ -> writer.writeByte(1);
             case ReportProgress(long seqno) -> writer.writeByte(2).writeVarLong(seqno);
-            case ReportChecksum(long seqno, StateChecksum checksum) ->
+            case ReportChecksum(long seqno, StateChecksum checksum, int lineageSiteId) ->
                 writer.writeByte(3)
                         .writeVarLong(seqno)
                         .writeVarLong(checksum.rowCount())
                         .writeVarLong(checksum.byteCount())
-                        .writeString(checksum.sha256());
+                        .writeString(checksum.sha256())
+                        .writeByte(lineageSiteId);
             case ReportDamage(long seqno) -> writer.writeByte(4).writeVarLong(seqno);
         }
         return writer.toByteArray();
@@ -45,7 +47,8 @@ sealed interface Command {
             case 3 ->
                 new ReportChecksum(
                         reader.readVarLong(),
-                        new StateChecksum(reader.readVarLong(), reader.readVarLong(), reader.readString()));
+                        new StateChecksum(reader.readVarLong(), reader.readVarLong(), reader.readString()),
+                        reader.hasRemaining() ? reader.readByte() : 0);
             case 4 -> new ReportDamage(reader.readVarLong());
             default -> new Barrier();
         };

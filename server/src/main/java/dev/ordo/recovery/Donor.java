@@ -35,7 +35,9 @@ final class Donor implements BulkTransport.Handler {
         String findRefusalReason(int joinerId, boolean isNewTransfer);
 
         /** Creates a checkpoint in the new {@code directory} and returns its order state. */
-        OrderState createCheckpoint(Path directory);
+        OrderState createCheckpoint(Path directory) throws IOException;
+
+        void startVerification();
     }
 
     /** More would divide the rate while other donors are idle; a refused joiner asks the next site. */
@@ -61,6 +63,11 @@ final class Donor implements BulkTransport.Handler {
         switch (channel.receive(TransferMessage.class)) {
             case OpenCheckpoint _ -> serveCheckpoint(channel);
             case ReadFile request -> serveFiles(channel, request);
+            case TransferMessage.RequestVerification _
+            when source.findRefusalReason(channel.getPeerId(), true) == null -> {
+                source.startVerification();
+                channel.send(new KeepAlive());
+            }
             case TransferMessage other -> channel.send(new Refusal("unexpected first message " + other));
         }
     }

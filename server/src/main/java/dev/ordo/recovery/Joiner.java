@@ -150,6 +150,7 @@ final class Joiner implements AutoCloseable {
             throw new IOException(
                     "the copy has seqno=%d, but the manifest has seqno=%d".formatted(copiedSeqno, state.getSeqno()));
         }
+        Lineage.writeOrigin(incoming, Lineage.readOrigin(incoming, control.getPeerId()));
         StateFile.syncPath(incoming);
         StoreDirectories.moveDurably(incoming, directories.getReceived());
     }
@@ -200,13 +201,9 @@ final class Joiner implements AutoCloseable {
         if (usableBytes >= requiredBytes) {
             return;
         }
-        if (usableBytes + sumTableFileSizes(directories.getDiscarded()) >= requiredBytes) {
-            StoreDirectories.deleteRecursively(directories.getDiscarded());
-            throw new LocalFailureException("the outdated rows were deleted to make room; trying again");
-        }
-        if (usableBytes + sumTableFileSizes(directories.getStore()) >= requiredBytes
-                && !Files.exists(directories.getDiscarded())) {
-            directories.markStoreForDiscard();
+
+        if (usableBytes + sumTableFileSizes(directories.getStore()) >= requiredBytes && !directories.isQuarantined()) {
+            directories.markStoreForDeletion();
             host.requestRestart("the outdated rows must make room for a checkpoint");
         }
         throw new LocalFailureException(

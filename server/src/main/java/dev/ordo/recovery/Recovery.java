@@ -18,7 +18,6 @@ import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.SiteFunction;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,14 +28,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The recovery services of one running site: both ends of state transfer, verification, backup and membership. */
 public final class Recovery implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
     private static final ObjectMapper JSON = new ObjectMapper();
     /** How long a command may take through the order, and how long a site may be silent in a verification. */
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
@@ -56,10 +52,11 @@ public final class Recovery implements AutoCloseable {
     private final Joiner joiner;
     private final Verifier verifier;
     private final MembershipAdministration membership;
-    private final AtomicBoolean isDiverged = new AtomicBoolean();
+    private final StoreRepair repair;
     private volatile @Nullable Engine engine;
 
-    public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host) {
+    public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host)
+            throws IOException {
         this.configuration = configuration;
         this.store = store;
         this.transport = transport;
@@ -72,8 +69,9 @@ public final class Recovery implements AutoCloseable {
                 directories,
                 transferSettings,
                 directory -> Files.getFileStore(directory).getUsableSpace());
-        this.verifier =
-                new Verifier(configuration.getSiteId(), COMMAND_TIMEOUT, this::submitCommand, this::handleDivergence);
+        this.repair = new StoreRepair(
+                configuration.getSiteId(), host, directories, transport, transferSettings, this::submitCommand);
+        this.verifier = new Verifier(configuration.getSiteId(), COMMAND_TIMEOUT, repair);
         this.membership = new MembershipAdministration(host, () -> {
             try (Snapshot snapshot = store.acquireSnapshot()) {
                 return readOrderState(snapshot).getConfiguration();
@@ -117,28 +115,20 @@ public final class Recovery implements AutoCloseable {
     /** Starts copying a checkpoint, or switches a running copy to a newer one. Returns at once. */
     public void requireStateTransfer(String reason, boolean hasLostEntries) {
         if (hasLostEntries) {
-            LOG.error("The cluster has lost entries that this site has applied: {}", reason);
+            repair.quarantineStore("acknowledged commits may be lost: " + reason);
         }
         joiner.requireTransfer(reason);
     }
 
-    /** Discards this site's state, which is known to be wrong, and restarts the site so that it copies a checkpoint. */
-    public void handleDivergence(String reason) {
-        if (isDiverged.getAndSet(true)) {
-            return;
-        }
-        LOG.error("This site discards its state and copies it from another site: {}", reason);
-        try {
-            directories.markStoreForDiscard();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot mark the store as wrong", e);
-        }
-        host.requestRestart(reason);
+    /** Has a verification decide on this site's state, whose digest at {@code seqno} differs from that of most sites. */
+    public void handleDigestMismatch(long seqno) {
+        repair.handleDigestMismatch(seqno, () -> verifier.hasRoundAfter(seqno));
     }
 
-    /** Returns the progress of this site's state transfer, or null if there is none. */
-    public @Nullable TransferProgress getTransferProgress() {
-        return joiner.getProgress();
+    /** Returns the progress of this site's state transfer, or why its state is in doubt, or null. */
+    public @Nullable String describeCondition() {
+        TransferProgress progress = joiner.getProgress();
+        return progress == null ? repair.getDigestMismatch() : progress.format();
     }
 
     private void handleCommand(int originSiteId, byte[] encoded, Snapshot snapshot) {
@@ -217,6 +207,7 @@ public final class Recovery implements AutoCloseable {
     public void close() {
         joiner.close();
         verifier.close();
+        repair.close();
     }
 
     private final class DonorSource implements Donor.Source {
@@ -227,7 +218,7 @@ public final class Recovery implements AutoCloseable {
             if (status.configuration().findSite(joinerId).isEmpty()) {
                 return "site %d is not in its configuration".formatted(joinerId);
             }
-            if (isDiverged.get() || status.participation() == BroadcastStatus.Participation.STATE_TRANSFER) {
+            if (repair.isStoreSuspect() || status.participation() == BroadcastStatus.Participation.STATE_TRANSFER) {
                 return "its own state is being replaced";
             }
             // A missing lease alone is no reason: the order may be stalled until this very joiner has a state.
@@ -237,8 +228,14 @@ public final class Recovery implements AutoCloseable {
         }
 
         @Override
-        public OrderState createCheckpoint(Path directory) {
+        public void startVerification() { // The requester repeats its request until it sees the command.
+            var _ = submitCommand(new Command.StartVerification());
+        }
+
+        @Override
+        public OrderState createCheckpoint(Path directory) throws IOException {
             store.createCheckpoint(directory);
+            Lineage.writeOrigin(directory, repair.getLineageSiteId());
             return readStoredOrderState(directory);
         }
     }

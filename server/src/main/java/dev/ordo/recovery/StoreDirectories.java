@@ -8,12 +8,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The store's directories inside a site's data directory. The store is replaced only while the site starts, by steps
  * that can be repeated, so a crash at any step leaves either the old state or the new one.
  */
 public record StoreDirectories(Path dataDirectory) {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreDirectories.class);
+
     public Path getStore() {
         return dataDirectory.resolve(DataDirectory.STORE_DIRECTORY_NAME);
     }
@@ -33,43 +39,83 @@ public record StoreDirectories(Path dataDirectory) {
         return dataDirectory.resolve("received");
     }
 
-    /** Holds a wrong or damaged store until a good one has arrived, in case no other site has one. */
-    Path getDiscarded() {
+    /** Holds each replaced store that was in quarantine, as a backup. Only an operator deletes them. */
+    public Path getDiscarded() {
         return dataDirectory.resolve("discarded");
     }
 
-    private Path getDiscardMarker() {
-        return dataDirectory.resolve("discard-store");
+    /** The empty store on which the site runs while its own is in quarantine. */
+    private Path getPlaceholder() {
+        return dataDirectory.resolve("placeholder");
+    }
+
+    private Path getQuarantineMarker() {
+        return dataDirectory.resolve("quarantine");
+    }
+
+    private Path getDeletionMarker() {
+        return dataDirectory.resolve("delete-store");
     }
 
     /**
      * Finishes a pending replacement of the store and deletes left-over checkpoints. Call it at every start, before the
      * store is opened.
      *
-     * @return the store's directory, which does not exist if the site has no state
+     * @return the directory of the store to open, which does not exist if the site has no usable state
      */
     public Path prepareStore() throws IOException {
         deleteRecursively(getCheckpoints());
-        if (Files.exists(getDiscardMarker())) {
-            if (Files.exists(getStore()) && !Files.exists(getDiscarded())) {
-                Files.move(getStore(), getDiscarded());
-            }
+        deleteRecursively(getPlaceholder());
+        if (Files.exists(getDeletionMarker())) {
             deleteRecursively(getStore());
-            StateFile.syncPath(dataDirectory);
-            Files.delete(getDiscardMarker());
-            StateFile.syncPath(dataDirectory);
+            deleteMarker(getDeletionMarker());
         }
         if (Files.exists(getReceived())) {
-            deleteRecursively(getDiscarded());
+            if (isQuarantined() && Files.exists(getStore())) {
+                Path backupDirectory = getDiscarded()
+                        .resolve(Instant.now()
+                                .truncatedTo(ChronoUnit.MILLIS)
+                                .toString()
+                                .replace(':', '-'));
+                Backup.moveStoreInto(backupDirectory, getStore());
+                LOG.warn("The replaced rows are kept in directory={}; restore or delete them", backupDirectory);
+            }
+            releaseQuarantine();
             deleteRecursively(getStore());
             moveDurably(getReceived(), getStore());
         }
-        return getStore();
+        if (!isQuarantined()) {
+            return getStore();
+        }
+        LOG.warn(
+                "The store is in quarantine until another site's rows replace it, or `ordo site keep-store` is run: {}",
+                Files.readString(getQuarantineMarker()));
+        return getPlaceholder();
     }
 
-    /** Makes the next start set the store aside, so that the site copies a checkpoint. */
-    public void markStoreForDiscard() throws IOException {
-        Files.write(getDiscardMarker(), new byte[0]);
+    /** Makes the site start without its store, so that it copies a checkpoint. The store's files stay as they are. */
+    public void quarantineStore(String reason) throws IOException {
+        Files.writeString(getQuarantineMarker(), reason);
+        StateFile.syncPath(dataDirectory);
+    }
+
+    boolean isQuarantined() {
+        return Files.exists(getQuarantineMarker());
+    }
+
+    void releaseQuarantine() throws IOException {
+        deleteMarker(getQuarantineMarker());
+    }
+
+    /** Makes the next start delete the store, which must be merely outdated. */
+    void markStoreForDeletion() throws IOException {
+        Files.write(getDeletionMarker(), new byte[0]);
+        StateFile.syncPath(dataDirectory);
+    }
+
+    private void deleteMarker(Path marker) throws IOException {
+        StateFile.syncPath(dataDirectory);
+        Files.deleteIfExists(marker);
         StateFile.syncPath(dataDirectory);
     }
 

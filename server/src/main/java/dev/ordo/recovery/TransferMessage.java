@@ -14,6 +14,7 @@ import java.util.List;
     @JsonSubTypes.Type(TransferMessage.Manifest.class),
     @JsonSubTypes.Type(TransferMessage.KeepAlive.class),
     @JsonSubTypes.Type(TransferMessage.ReadFile.class),
+    @JsonSubTypes.Type(TransferMessage.RequestVerification.class),
     @JsonSubTypes.Type(TransferMessage.Refusal.class)
 })
 sealed interface TransferMessage {
@@ -28,6 +29,9 @@ sealed interface TransferMessage {
 
     /** Asks for the chunks of a file with an index in {@code [firstChunk, endChunk)}. */
     record ReadFile(String checkpointId, String fileName, int firstChunk, int endChunk) implements TransferMessage {}
+
+    /** Asks the other site to start a verification. It answers with {@link KeepAlive}. */
+    record RequestVerification() implements TransferMessage {}
 
     /** The donor's last message on a channel. */
     record Refusal(String reason) implements TransferMessage {}

@@ -8,9 +8,9 @@ public record VerificationReport(long seqno, List<SiteResult> sites) {
     public enum Verdict {
         /** A majority of the voters has this checksum. */
         MATCH,
-        /** A majority has another checksum, so the site replaces its state. */
+        /** A majority of independent voters has another checksum, so the site replaces its state. */
         DIFFERS,
-        /** The site could not read its rows, so it replaces its state. */
+        /** The site could not read its rows. It replaces its state if a majority matches. */
         DAMAGED,
         /** No checksum has a majority. No site changes its state. */
         NO_MAJORITY,

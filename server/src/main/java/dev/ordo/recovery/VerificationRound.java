@@ -5,11 +5,10 @@ import dev.ordo.recovery.VerificationReport.SiteResult;
 import dev.ordo.recovery.VerificationReport.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** The checksums that the sites have reported for one seqno, and the verdicts that follow. Not thread-safe. */
 final class VerificationRound {
@@ -17,6 +16,7 @@ final class VerificationRound {
     private final Configuration configuration;
     private final long startNanos;
     private final Map<Integer, StateChecksum> checksums = new HashMap<>();
+    private final Map<Integer, Integer> lineageSiteIds = new HashMap<>();
     private final Set<Integer> damagedSiteIds = new HashSet<>();
     private final Map<Integer, Long> lastProgressNanos = new HashMap<>();
 
@@ -30,7 +30,8 @@ final class VerificationRound {
         lastProgressNanos.put(siteId, nowNanos);
     }
 
-    void recordChecksum(int siteId, StateChecksum checksum) {
+    void recordChecksum(int siteId, StateChecksum checksum, int lineageSiteId) {
+        lineageSiteIds.put(siteId, lineageSiteId == 0 ? siteId : lineageSiteId);
         checksums.put(siteId, checksum);
     }
 
@@ -73,19 +74,52 @@ final class VerificationRound {
                         .toList());
     }
 
+    /** Returns whether the site's rows are wrong or unreadable, and a majority agrees on others. */
+    boolean requiresReplacement(int siteId) {
+        Verdict verdict = getVerdict(siteId);
+        return verdict == Verdict.DIFFERS
+                || (verdict == Verdict.DAMAGED && findMajorityChecksum().isPresent());
+    }
+
+    /** Returns whether the site agrees with a majority of independent voters, or with all voters. */
+    boolean isConfirmed(int siteId) {
+        StateChecksum checksum = checksums.get(siteId);
+        return checksum != null
+                && (hasIndependentMajority(checksum)
+                        || findVoters(checksum).size() == listVoterIds().size());
+    }
+
+    /** Copies of one store count separately only while no site contradicts them. */
     private Optional<StateChecksum> findMajorityChecksum() {
-        Set<Integer> voterIds = configuration.sites().stream()
+        Set<StateChecksum> candidates = Set.copyOf(checksums.values());
+        return candidates.stream()
+                .filter(checksum -> candidates.size() == 1
+                        ? isMajority(findVoters(checksum).size())
+                        : hasIndependentMajority(checksum))
+                .findAny();
+    }
+
+    private boolean hasIndependentMajority(StateChecksum checksum) {
+        return isMajority(findVoters(checksum).stream()
+                .map(lineageSiteIds::get)
+                .distinct()
+                .count());
+    }
+
+    private boolean isMajority(long siteCount) {
+        return 2 * siteCount > listVoterIds().size();
+    }
+
+    private List<Integer> findVoters(StateChecksum checksum) {
+        return listVoterIds().stream()
+                .filter(siteId -> checksum.equals(checksums.get(siteId)))
+                .toList();
+    }
+
+    private List<Integer> listVoterIds() {
+        return configuration.sites().stream()
                 .filter(Configuration.Site::isVoter)
                 .map(Configuration.Site::id)
-                .collect(Collectors.toSet());
-        return voterIds.stream()
-                .filter(checksums::containsKey)
-                .map(checksums::get)
-                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
-                .entrySet()
-                .stream()
-                .filter(votes -> votes.getValue() * 2 > voterIds.size())
-                .map(Map.Entry::getKey)
-                .findAny();
+                .toList();
     }
 }

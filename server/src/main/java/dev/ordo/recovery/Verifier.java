@@ -1,7 +1,6 @@
 package dev.ordo.recovery;
 
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.recovery.VerificationReport.Verdict;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -18,7 +17,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,10 +33,24 @@ final class Verifier implements AutoCloseable {
     private static final int MAX_ROUND_COUNT = 16;
     private static final int MAX_REPORT_ATTEMPT_COUNT = 5;
 
+    /** The verified site. */
+    interface Host {
+        /** Orders a command, and completes with its seqno once this site has applied it. */
+        CompletableFuture<Long> submitCommand(Command command);
+
+        /** Returns the origin of the store's {@link Lineage}. */
+        int getLineageSiteId();
+
+        /** Is told that the store counts as independent from now on. */
+        void confirmStore();
+
+        /** Is told that the store is wrong or damaged, and that a majority agrees on another. */
+        void replaceStore(String reason);
+    }
+
     private final int siteId;
     private final Duration silenceTimeout;
-    private final Function<Command, CompletableFuture<Long>> submitter;
-    private final Consumer<String> divergenceHandler;
+    private final Host host;
     private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
     private final ExecutorService scanners = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("ordo-verify").daemon().factory());
@@ -47,21 +59,15 @@ final class Verifier implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    /**
-     * Creates the verifier of one site.
-     *
-     * @param submitter orders a command, and completes with its seqno once this site has applied it
-     * @param divergenceHandler is told that this site's state is wrong
-     */
-    Verifier(
-            int siteId,
-            Duration silenceTimeout,
-            Function<Command, CompletableFuture<Long>> submitter,
-            Consumer<String> divergenceHandler) {
+    Verifier(int siteId, Duration silenceTimeout, Host host) {
         this.siteId = siteId;
         this.silenceTimeout = silenceTimeout;
-        this.submitter = submitter;
-        this.divergenceHandler = divergenceHandler;
+        this.host = host;
+    }
+
+    /** Returns whether a verification has started after {@code seqno}. */
+    synchronized boolean hasRoundAfter(long seqno) {
+        return rounds.higherKey(seqno) != null;
     }
 
     /** Waits for the sites' answers to the {@link Command.StartVerification} that was applied at {@code seqno}. */
@@ -102,8 +108,9 @@ final class Verifier implements AutoCloseable {
             case Command.ReportProgress(long seqno) ->
                 updateRound(seqno, round -> round.recordProgress(originSiteId, System.nanoTime()));
             // This site's own result is recorded when it is computed: one in the log may describe a replaced state.
-            case Command.ReportChecksum(long seqno, StateChecksum checksum)
-            when originSiteId != siteId -> updateRound(seqno, round -> round.recordChecksum(originSiteId, checksum));
+            case Command.ReportChecksum(long seqno, StateChecksum checksum, int lineageSiteId)
+            when originSiteId != siteId ->
+                updateRound(seqno, round -> round.recordChecksum(originSiteId, checksum, lineageSiteId));
             case Command.ReportDamage(long seqno)
             when originSiteId != siteId -> updateRound(seqno, round -> round.recordDamage(originSiteId));
             default -> {}
@@ -116,17 +123,19 @@ final class Verifier implements AutoCloseable {
             try (cursor) {
                 checksum = StateChecksum.compute(cursor, new ProgressReporter(seqno));
             } catch (StorageException e) {
+                LOG.error("The rows at seqno={} cannot be read: {}", seqno, e.getMessage());
                 submitReport(new Command.ReportDamage(seqno));
                 updateRound(seqno, round -> round.recordDamage(siteId));
-                divergenceHandler.accept("its rows at seqno=%d cannot be read: %s".formatted(seqno, e.getMessage()));
+
                 return;
             } finally {
                 scanPermits.release();
             }
             LOG.info("The state at seqno={} has {}", seqno, checksum);
             // The report goes first, because a site that differs stops at once.
-            submitReport(new Command.ReportChecksum(seqno, checksum));
-            updateRound(seqno, round -> round.recordChecksum(siteId, checksum));
+            int lineageSiteId = host.getLineageSiteId();
+            submitReport(new Command.ReportChecksum(seqno, checksum, lineageSiteId));
+            updateRound(seqno, round -> round.recordChecksum(siteId, checksum, lineageSiteId));
         } catch (CancellationException | InterruptedException _) {
             LOG.info("The verification at seqno={} was cancelled", seqno);
         }
@@ -135,7 +144,7 @@ final class Verifier implements AutoCloseable {
     private void submitReport(Command report) throws InterruptedException {
         for (int attempt = 1; attempt <= MAX_REPORT_ATTEMPT_COUNT; attempt++) {
             try {
-                submitter.apply(report).get(silenceTimeout.toNanos(), TimeUnit.NANOSECONDS);
+                host.submitCommand(report).get(silenceTimeout.toNanos(), TimeUnit.NANOSECONDS);
                 return;
             } catch (ExecutionException | TimeoutException e) {
                 LOG.info("Cannot report a verification result: attempt={}, cause={}", attempt, e.toString());
@@ -145,18 +154,22 @@ final class Verifier implements AutoCloseable {
     }
 
     private void updateRound(long seqno, Consumer<VerificationRound> update) {
-        boolean differs;
+        boolean requiresReplacement;
+        boolean isConfirmed;
         synchronized (this) {
             VerificationRound round = rounds.get(seqno);
             if (round == null) {
                 return;
             }
             update.accept(round);
-            differs = round.getVerdict(siteId) == Verdict.DIFFERS;
+            requiresReplacement = round.requiresReplacement(siteId);
+            isConfirmed = round.isConfirmed(siteId);
             notifyAll();
         }
-        if (differs) {
-            divergenceHandler.accept("its rows at seqno=%d differ from a majority's".formatted(seqno));
+        if (requiresReplacement) {
+            host.replaceStore("its rows at seqno=%d are unreadable or differ from a majority's".formatted(seqno));
+        } else if (isConfirmed) {
+            host.confirmStore();
         }
     }
 
@@ -181,7 +194,7 @@ final class Verifier implements AutoCloseable {
             if (System.nanoTime() - lastReportNanos >= getProgressInterval().toNanos()) {
                 lastReportNanos = System.nanoTime();
                 // A lost report is repeated after the next interval.
-                var _ = submitter.apply(new Command.ReportProgress(seqno));
+                var _ = host.submitCommand(new Command.ReportProgress(seqno));
             }
         }
     }

@@ -51,6 +51,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
 
     private final SegmentedLog log;
     private final Path voteFile;
+    private final LogWatermark watermark;
     private final long retentionBytes;
     private final LongSupplier removableSeqno;
     private final Supplier<Optional<String>> storeFailure;
@@ -79,6 +80,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     DurableLogStore(
             SegmentedLog log,
             Path voteFile,
+            LogWatermark watermark,
             long retentionBytes,
             LongSupplier removableSeqno,
             Supplier<Optional<String>> storeFailure,
@@ -87,6 +89,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             SiteThreads threads) {
         this.log = log;
         this.voteFile = voteFile;
+        this.watermark = watermark;
         this.retentionBytes = retentionBytes;
         this.removableSeqno = removableSeqno;
         this.storeFailure = storeFailure;
@@ -201,6 +204,11 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                 case Append _ -> appendConsecutiveEntries(writes);
                 case ReplaceVote(long id, Vote vote) -> {
                     StateFile.write(voteFile, vote.encode());
+                    if (vote.isSuspect()) {
+                        LOGGER.warn(
+                                "This site's disk is suspect, so it does not vote in view={} before a majority has readmitted it",
+                                vote.view());
+                    }
                     yield id;
                 }
                 case Reset(long id, long firstSeqno, byte[] base) -> {
@@ -223,19 +231,24 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     /** Writes the leading appends that continue one another with one fsync, and returns the id of the last. */
     private long appendConsecutiveEntries(Deque<Write> writes) throws IOException {
         long lastId = 0;
-        long lastSeqno = 0;
+        Entry lastEntry = null;
         for (Write write : writes) {
             if (!(write instanceof Append(long id, List<Entry> entries))
-                    || (!entries.isEmpty() && entries.getFirst().seqno() <= lastSeqno)) {
+                    || (lastEntry != null
+                            && !entries.isEmpty()
+                            && entries.getFirst().seqno() <= lastEntry.seqno())) {
                 break;
             }
             for (Entry entry : entries) {
                 log.append(entry.seqno(), entry.encode());
-                lastSeqno = entry.seqno();
+                lastEntry = entry;
             }
             lastId = id;
         }
         log.sync();
+        if (lastEntry != null) {
+            watermark.recordDurable(lastEntry);
+        }
         return lastId;
     }
 

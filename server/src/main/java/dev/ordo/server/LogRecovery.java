@@ -8,6 +8,9 @@ import dev.ordo.broadcast.Vote;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
+import dev.ordo.server.LogWatermark.Mark;
+import dev.ordo.server.LogWatermark.Position;
+import dev.ordo.server.config.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,11 +30,30 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
      * @param seedConfiguration the sites to contact if nothing on the disk names any
      */
     static LogRecovery recoverLog(
-            SegmentedLog log, Path voteFile, @Nullable OrderState appliedState, Configuration seedConfiguration)
+            SegmentedLog log,
+            DataDirectory directory,
+            @Nullable OrderState appliedState,
+            Configuration seedConfiguration)
             throws IOException {
         List<String> suspicions = new ArrayList<>();
+        Path voteFile = directory.getVoteFile();
         Vote vote = readVote(voteFile, suspicions);
-        RecoveredLog recoveredLog = readEntries(log, appliedState, seedConfiguration, suspicions);
+        List<Mark> marks = LogWatermark.readMarks(directory.getWatermarkDirectory());
+        RecoveredLog recoveredLog = readEntries(log, appliedState, seedConfiguration, marks, suspicions);
+        Position lastPosition = new Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno());
+        for (Mark mark : marks) {
+            // Once the site has seen a later view, its log may rightly have been truncated.
+            if (mark.isCopy()
+                    || (vote.view() <= mark.durable().view() && mark.durable().isAfter(lastPosition))) {
+                suspicions.add("the log is restored or cut short: it ends at seqno=%d, and has held seqno=%d"
+                        .formatted(lastPosition.seqno(), mark.durable().seqno()));
+            }
+        }
+        List<Long> incarnations = IncarnationFile.readIncarnations(directory.getIncarnationFile());
+        // Release 0.1.0 recorded no incarnations, so an empty list is complete only before the first view.
+        if (!incarnations.isEmpty() || vote.view() == 0) {
+            recoveredLog.setPastIncarnations(incarnations);
+        }
         log.getDamage().ifPresent(suspicions::add);
         if (!suspicions.isEmpty()) {
             vote = vote.markSuspect();
@@ -43,6 +65,12 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
         }
         StateFile.write(voteFile, vote.encode());
         return new LogRecovery(vote, recoveredLog);
+    }
+
+    /** Makes the next start treat the disk as suspect. The site must be stopped. */
+    static void markSuspect(Path voteFile) throws IOException {
+        StateFile.write(
+                voteFile, readVote(voteFile, new ArrayList<>()).markSuspect().encode());
     }
 
     private static Vote readVote(Path voteFile, List<String> suspicions) throws IOException {
@@ -62,11 +90,15 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
             SegmentedLog log,
             @Nullable OrderState appliedState,
             Configuration seedConfiguration,
+            List<Mark> marks,
             List<String> suspicions)
             throws IOException {
         OrderState logBase = log.getBase().length == 0 ? null : OrderState.decode(log.getBase());
         OrderState start = logBase;
-        if (appliedState != null && (logBase == null || logBase.getSeqno() <= appliedState.getSeqno())) {
+        if (appliedState != null
+                && (logBase == null
+                        || (logBase.getSeqno() <= appliedState.getSeqno()
+                                && logBase.getView() <= appliedState.getView()))) {
             start = appliedState;
         }
         if (start == null || log.getFirstSeqno() > start.getSeqno() + 1) {
@@ -75,10 +107,22 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
                     ? RecoveredLog.createEmpty(seedConfiguration)
                     : RecoveredLog.create(appliedState);
         }
-        RecoveredLog recoveredLog = appliedState != null && appliedState.getSeqno() == start.getSeqno()
+        RecoveredLog recoveredLog = appliedState != null
+                        && appliedState.getSeqno() == start.getSeqno()
+                        && appliedState.getView() == start.getView()
                 ? RecoveredLog.create(start)
                 : RecoveredLog.createWithoutState(start);
-        log.recoverRecords(start.getSeqno(), record -> recoveredLog.add(Entry.decode(record)));
+        log.recoverRecords(start.getSeqno(), record -> {
+            Entry entry = Entry.decode(record);
+            recoveredLog.add(entry);
+            if (!recoveredLog.isSuperseded()
+                    && marks.stream().anyMatch(mark -> mark.applied().equals(Position.of(entry)))) {
+                recoveredLog.markStable(entry.seqno());
+            }
+        });
+        if (recoveredLog.isSuperseded()) {
+            suspicions.add("the log conflicts with the stored rows at seqno=" + start.getSeqno());
+        }
         long lastSeqno = Math.max(log.getNextSeqno() - 1, logBase == null ? 0 : logBase.getSeqno());
         if (lastSeqno < start.getSeqno()) {
             suspicions.add("the log ends at seqno=%d, before the stored rows at seqno=%d"

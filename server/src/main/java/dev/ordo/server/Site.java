@@ -12,7 +12,6 @@ import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.StoreDirectories;
-import dev.ordo.recovery.TransferProgress;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.Setting;
@@ -79,11 +78,10 @@ final class Site implements SiteMonitor.Source {
         SegmentedLog log = SegmentedLog.open(
                 directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
         LogRecovery logRecovery = LogRecovery.recoverLog(
-                log,
-                directory.getVoteFile(),
-                readAppliedState(store),
-                ClusterInitializer.createMembership(configuration.getSites()));
+                log, directory, readAppliedState(store), ClusterInitializer.createMembership(configuration.getSites()));
 
+        LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
+        closer.register(watermark::close);
         protocolThread = new ProtocolThread(threads);
         closer.register(protocolThread::close);
         network = new PeerNetwork(configuration, protocolThread);
@@ -91,6 +89,7 @@ final class Site implements SiteMonitor.Source {
         logStore = new DurableLogStore(
                 log,
                 directory.getVoteFile(),
+                watermark,
                 retentionBytes,
                 this::getRemovableSeqno,
                 () -> Optional.ofNullable(storeFailure).or(store::getWriteFailure),
@@ -119,7 +118,10 @@ final class Site implements SiteMonitor.Source {
         ApplyPipeline pipeline = new ApplyPipeline(
                 engine,
                 store,
-                cluster::handlePublished,
+                entries -> {
+                    watermark.recordApplied(entries.getLast());
+                    cluster.handlePublished(entries);
+                },
                 recovery::requireStateTransfer,
                 Math.max(4, configuration.getCpuCount()),
                 threads);
@@ -137,6 +139,7 @@ final class Site implements SiteMonitor.Source {
                 pipeline,
                 System::nanoTime,
                 new SplittableRandom(new SecureRandom().nextLong()));
+        IncarnationFile.addIncarnation(directory.getIncarnationFile(), broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {
@@ -207,7 +210,7 @@ final class Site implements SiteMonitor.Source {
     }
 
     private void handleDivergence(long seqno) {
-        recovery.handleDivergence("the state digest at seqno=%d differs from the majority's".formatted(seqno));
+        recovery.handleDigestMismatch(seqno);
     }
 
     @Override
@@ -217,8 +220,8 @@ final class Site implements SiteMonitor.Source {
 
     @Override
     public @Nullable String describeCondition() {
-        TransferProgress transfer = recovery.getTransferProgress();
-        return logStore.getWriteFailure().orElse(transfer == null ? null : transfer.format());
+
+        return logStore.getWriteFailure().orElse(recovery.describeCondition());
     }
 
     List<HotRow> getHotRows() {

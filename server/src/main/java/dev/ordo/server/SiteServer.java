@@ -3,6 +3,7 @@ package dev.ordo.server;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.RollbackException;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.server.config.DataDirectory;
@@ -82,7 +83,7 @@ public final class SiteServer implements AutoCloseable {
         try {
             site = new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
         } catch (StorageException exception) {
-            if (!discardCorruptStore(exception)) {
+            if (!quarantineCorruptStore(exception)) {
                 throw exception;
             }
             stopSite();
@@ -132,12 +133,28 @@ public final class SiteServer implements AutoCloseable {
                 .findFirst()
                 .orElse(null);
         Site current = site;
-        if (storeFailure == null || (current == null && !isRestartRequested.get())) {
+        if (cause instanceof RollbackException) {
+            scheduleRestart(() -> recoverFromRollback(cause));
+        } else if (storeFailure == null || (current == null && !isRestartRequested.get())) {
             failure.complete(cause);
         } else if (current != null) {
             current.markStoreFailed(
                     String.valueOf(Throwables.getRootCause(storeFailure).getMessage()));
             scheduleRestart(() -> recoverFromStoreFailure(storeFailure));
+        }
+    }
+
+    private synchronized void recoverFromRollback(Throwable cause) {
+        if (isClosed) {
+            return;
+        }
+        LOGGER.error("This site's disk or memory was rolled back: {}", cause.getMessage());
+        try {
+            stopSite();
+            LogRecovery.markSuspect(directory.getVoteFile());
+            startSite();
+        } catch (IOException | RuntimeException exception) {
+            failure.complete(exception);
         }
     }
 
@@ -148,7 +165,7 @@ public final class SiteServer implements AutoCloseable {
             do {
                 Uninterruptibles.sleepUninterruptibly(STORE_RETRY_DELAY);
             } while (!isClosed && Files.getFileStore(directory.getPath()).getUsableSpace() < MIN_FREE_BYTES);
-            if (cause.isCorruption() && !discardCorruptStore(cause)) {
+            if (cause.isCorruption() && !quarantineCorruptStore(cause)) {
                 failure.complete(cause);
                 return;
             }
@@ -159,12 +176,12 @@ public final class SiteServer implements AutoCloseable {
     }
 
     /** If {@code cause} is a damaged store, makes the next start copy the rows from another site, and returns true. */
-    private boolean discardCorruptStore(StorageException cause) throws IOException {
+    private boolean quarantineCorruptStore(StorageException cause) throws IOException {
         if (!cause.isCorruption() || configuration.getSites().size() == 1) {
             return false;
         }
         LOGGER.error("The store is damaged, and will be copied from another site: {}", cause.getMessage());
-        new StoreDirectories(directory.getPath()).markStoreForDiscard();
+        new StoreDirectories(directory.getPath()).quarantineStore(String.valueOf(cause.getMessage()));
         return true;
     }
 

@@ -16,11 +16,14 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.BulkLoader;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreFiles;
 import dev.ordo.transport.Transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -32,9 +35,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,16 +72,88 @@ class AdministrationTest {
         startSites(3);
         assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.MATCH);
         sites.stopSite(3);
-        try (BulkLoader loader = new BulkLoader(directory, 1)) {
-            loader.addRun(new ArrayList<>(List.of(new BulkLoader.Row(new byte[] {9}, new byte[] {9}))));
-            loader.ingest(new StoreDirectories(sites.getConfiguration(3).getDataDirectory()).getStore());
-        }
+        ingestRow(3, new byte[] {9}, new byte[] {9});
         sites.startAll();
         assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.DIFFERS);
         await().atMost(TestSites.TIMEOUT)
                 .pollInSameThread()
                 .untilAsserted(
                         () -> assertThat(verifySites()).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.MATCH));
+        Path discarded =
+                CheckpointFile.listDirectory(getDirectories(3).getDiscarded()).getFirst();
+        assertThat(listSeats(restoreCluster(Backup.openVerified(discarded)))).isEqualTo("1");
+    }
+
+    @Test
+    void siteWithAnotherDigestIsReplacedOnlyIfTheOthersAgree() throws Exception {
+        startSites(3);
+        changeDigest(3);
+        sites.startSite(3);
+        await().atMost(TestSites.TIMEOUT)
+                .until(() -> Files.exists(getDirectories(3).getDiscarded()));
+        sites.waitForState(3, SiteState.ACTIVE);
+
+        changeDigest(1);
+        changeDigest(2);
+        sites.startSite(1);
+        sites.startSite(2);
+
+        await().atMost(TestSites.TIMEOUT)
+                .until(() -> IntStream.of(1, 2, 3)
+                        .anyMatch(siteId -> sites.getServer(siteId)
+                                .getStatus()
+                                .toString()
+                                .contains("differs from that of most sites")));
+        for (int siteId = 1; siteId <= 3; siteId++) {
+            sites.stopSite(siteId);
+            assertThat(getDirectories(siteId).isQuarantined()).isFalse();
+        }
+        assertThat(listSeats(restoreCluster(
+                        OfflineSite.createBackup(sites.getConfiguration(3), directory.resolve("backup")))))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void onlySiteKeepsItsDamagedStore() throws Exception {
+        startSites(1);
+        sites.stopSite(1);
+        byte[] value = new byte[1 << 20];
+        new Random(1).nextBytes(value);
+        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+            // Scans of the seats end at the first row, and never read the second.
+            loader.addRun(new ArrayList<>(
+                    List.of(new BulkLoader.Row(new byte[] {8}, value), new BulkLoader.Row(new byte[] {9}, value))));
+            loader.ingest(getDirectories(1).getStore());
+        }
+        Path largestFile = Collections.max(
+                CheckpointFile.listDirectory(getDirectories(1).getStore()),
+                Comparator.comparingLong(file -> file.toFile().length()));
+        try (RandomAccessFile file = new RandomAccessFile(largestFile.toFile(), "rw")) {
+            file.seek(3 << 19);
+            file.writeLong(0);
+        }
+        sites.startAll();
+
+        assertThat(verifySites()).containsExactly(Verdict.DAMAGED);
+
+        sites.stopSite(1);
+        sites.startAll();
+        assertThat(listSeats(sites.getConfiguration(1))).isEqualTo("1");
+    }
+
+    @Test
+    void operatorKeepsStoreThatIsInQuarantine() throws Exception {
+        startSites(1);
+        sites.stopSite(1);
+        getDirectories(1).quarantineStore("test");
+        sites.startSite(1);
+        sites.waitForState(1, SiteState.STATE_TRANSFER);
+        sites.stopSite(1);
+
+        OfflineSite.keepStore(sites.getConfiguration(1));
+
+        sites.startAll();
+        assertThat(listSeats(sites.getConfiguration(1))).isEqualTo("1");
     }
 
     @Test
@@ -194,6 +273,28 @@ class AdministrationTest {
         assertThat(execute(site, "SELECT string_agg(note, ',' ORDER BY note) FROM notes WHERE trip_id = 2"))
                 .isEqualTo("new,none,none");
         assertThat(execute(site, "SELECT count(*) FROM notes")).isEqualTo("4");
+    }
+
+    private StoreDirectories getDirectories(int siteId) {
+        return new StoreDirectories(sites.getConfiguration(siteId).getDataDirectory());
+    }
+
+    private void ingestRow(int siteId, byte[] key, byte[] value) throws IOException {
+        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+            loader.addRun(new ArrayList<>(List.of(new BulkLoader.Row(key, value))));
+            loader.ingest(getDirectories(siteId).getStore());
+        }
+    }
+
+    /** Stops the site, and gives it a digest of its own. */
+    private void changeDigest(int siteId) throws IOException {
+        sites.stopSite(siteId);
+        byte[] key = {0, 'V'};
+        byte[] clusterRecord = StoreFiles.readStore(
+                getDirectories(siteId).getStore(),
+                store -> store.get(key, ReadMode.BLOCKING).value());
+        clusterRecord[2] ^= (byte) siteId;
+        ingestRow(siteId, key, clusterRecord);
     }
 
     private static BulkImport.Source createSource(String target, String csv) {

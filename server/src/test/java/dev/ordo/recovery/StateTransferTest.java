@@ -61,6 +61,11 @@ class StateTransferTest {
                 }
 
                 @Override
+                public void startVerification() {
+                    throw new AssertionError("a joiner requests no verification");
+                }
+
+                @Override
                 public OrderState createCheckpoint(Path checkpointDirectory) {
                     servingSiteIds.add(siteId);
                     return OrderState.createFounding(CONFIGURATION, store.createCheckpoint(checkpointDirectory));

@@ -10,6 +10,7 @@ import dev.ordo.storage.MemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +22,36 @@ import org.junit.jupiter.api.Test;
 class VerifierTest {
     private final List<Verifier> verifiers = new CopyOnWriteArrayList<>();
     private final Set<Integer> divergedSiteIds = ConcurrentHashMap.newKeySet();
+
+    private final Map<Integer, Integer> lineageSiteIds = new ConcurrentHashMap<>();
+
+    private final class TestHost implements Verifier.Host {
+        private final int siteId;
+
+        TestHost(int siteId) {
+            this.siteId = siteId;
+        }
+
+        @Override
+        public CompletableFuture<Long> submitCommand(Command command) {
+            return deliverCommand(siteId, command);
+        }
+
+        @Override
+        public int getLineageSiteId() {
+            return lineageSiteIds.getOrDefault(siteId, siteId);
+        }
+
+        @Override
+        public void confirmStore() {
+            lineageSiteIds.remove(siteId);
+        }
+
+        @Override
+        public void replaceStore(String reason) {
+            divergedSiteIds.add(siteId);
+        }
+    }
 
     @AfterEach
     void closeVerifiers() {
@@ -51,6 +82,24 @@ class VerifierTest {
         assertThat(divergedSiteIds).isEmpty();
     }
 
+    @Test
+    void copyAndItsDonorDoNotOutvoteThirdSite() throws InterruptedException {
+        lineageSiteIds.put(3, 2);
+
+        assertThat(verifySites(3, 7, 8, 8)).containsOnly(Verdict.NO_MAJORITY);
+        closeVerifiers();
+        assertThat(divergedSiteIds).isEmpty();
+        assertThat(lineageSiteIds).containsEntry(3, 2);
+    }
+
+    @Test
+    void copiesBecomeIndependentWhenAllVotersMatch() throws InterruptedException {
+        lineageSiteIds.putAll(Map.of(1, 2, 3, 2));
+
+        assertThat(verifySites(3, 7, 7, 7)).containsOnly(Verdict.MATCH);
+        await().until(lineageSiteIds::isEmpty);
+    }
+
     /** Runs one site for each of {@code values}, which is the value of its only row, and returns site 1's verdicts. */
     private List<Verdict> verifySites(int configuredSiteCount, int... values) throws InterruptedException {
         Configuration configuration = new Configuration(
@@ -66,11 +115,7 @@ class VerifierTest {
             store.getWriter().publish();
             stores.add(store);
             int siteId = stores.size();
-            verifiers.add(new Verifier(
-                    siteId,
-                    Duration.ofSeconds(3),
-                    command -> deliverCommand(siteId, command),
-                    _ -> divergedSiteIds.add(siteId)));
+            verifiers.add(new Verifier(siteId, Duration.ofSeconds(3), new TestHost(siteId)));
         }
         synchronized (this) {
             for (int index = 0; index < values.length; index++) {

@@ -2,12 +2,17 @@ package dev.ordo.cli.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.OfflineSite;
+import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -26,13 +31,22 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection;
 
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "Copies the stored rows of this stopped site instead. NAME is then a path.")
+    @Nullable
+    Path configurationFile;
+
     @Parameters(paramLabel = "NAME", description = "The name of the new backup's directory.")
     String name;
 
     @Override
     public Integer call() throws IOException, SQLException {
-        Backup.Summary summary =
-                new ObjectMapper().readValue(connection.callFunction("ordo_backup", name), Backup.Summary.class);
+        Backup.Summary summary = configurationFile != null
+                ? OfflineSite.createBackup(SiteConfiguration.load(configurationFile), Path.of(name))
+                        .getSummary()
+                : new ObjectMapper().readValue(connection.callFunction("ordo_backup", name), Backup.Summary.class);
         specification.commandLine().getOut().println("Created " + summary.format());
         return 0;
     }

@@ -1,5 +1,6 @@
 package dev.ordo.cli.recovery;
 
+import dev.ordo.recovery.OfflineSite;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -86,6 +87,20 @@ public final class SiteCommand {
             throws IOException, SQLException {
         printLine(connection.callFunction("ordo_recover_majority", acceptsDataLoss));
         return acceptsDataLoss ? 0 : 1;
+    }
+
+    @Command(
+            name = "keep-store",
+            description = {
+                "Ends the quarantine of a stopped site's store, so that the site starts on its own rows.",
+                "Use it only if no other site has better ones."
+            })
+    void keepStore(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = "The site's ordo.conf.")
+                    Path configurationFile)
+            throws IOException {
+        OfflineSite.keepStore(SiteConfiguration.load(configurationFile));
+        printLine("The site keeps its store. Start it, and run `ordo verify`.");
     }
 
     /** The cluster goes first: it checks the address, and repeating an addition has no effect. */

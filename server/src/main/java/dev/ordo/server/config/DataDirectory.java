@@ -140,6 +140,14 @@ public final class DataDirectory implements Closeable {
         return path.resolve("vote");
     }
 
+    public Path getIncarnationFile() {
+        return path.resolve("incarnations");
+    }
+
+    public Path getWatermarkDirectory() {
+        return path.resolve("watermark");
+    }
+
     public Path getLogDirectory() {
         return path.resolve("log");
     }

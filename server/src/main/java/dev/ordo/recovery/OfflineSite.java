@@ -1,0 +1,49 @@
+package dev.ordo.recovery;
+
+import dev.ordo.log.StateFile;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.storage.RocksStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Operations on the store of a stopped site. Each holds the data directory's lock. */
+public final class OfflineSite {
+    private OfflineSite() {}
+
+    /** Ends the store's quarantine, so that the site starts on its own rows. */
+    public static void keepStore(SiteConfiguration configuration) throws IOException {
+        StoreDirectories directories = findStore(configuration);
+        try (DataDirectory _ = DataDirectory.open(configuration)) {
+            RocksStore.acceptForeignWrites(directories.getStore());
+            if (Files.exists(directories.getReceived())) {
+                StoreDirectories.moveDurably(directories.getReceived(), directories.getIncoming());
+            }
+            directories.releaseQuarantine();
+        }
+    }
+
+    /** Copies the stored rows to a backup in the new {@code outputDirectory}. It writes nothing to the store's disk. */
+    public static Backup createBackup(SiteConfiguration configuration, Path outputDirectory) throws IOException {
+        Path store = findStore(configuration).getStore();
+        try (DataDirectory _ = DataDirectory.open(configuration)) {
+            return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), copy -> {
+                Files.createDirectory(copy);
+                for (Path file : CheckpointFile.listDirectory(store)) {
+                    StateFile.syncPath(Files.copy(file, copy.resolve(file.getFileName())));
+                }
+                Lineage.clearOrigin(copy);
+                StateFile.syncPath(copy);
+            });
+        }
+    }
+
+    private static StoreDirectories findStore(SiteConfiguration configuration) throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        if (!Files.exists(directories.getStore())) {
+            throw new IOException("the site has no store in directory=" + directories.getStore());
+        }
+        return directories;
+    }
+}

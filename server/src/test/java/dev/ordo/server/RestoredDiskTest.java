@@ -1,0 +1,84 @@
+package dev.ordo.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Vote;
+import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.storage.StoreFiles;
+import dev.ordo.transaction.Engine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoredDiskTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void suspectsFilesThatWereOverwrittenInPlace() throws Exception {
+        try (TestSites sites = new TestSites(directory, 1, Map.of())) {
+            Path data = sites.getConfiguration(1).getDataDirectory();
+            sites.startAll();
+            copyFiles(data.resolve("log"), directory.resolve("log"));
+            copyFiles(data.resolve("store"), directory.resolve("store"));
+            try (Connection connection = sites.connect(1);
+                    Statement statement = connection.createStatement()) {
+                statement.execute("CREATE TABLE seats (id int)");
+            }
+            sites.stopSite(1);
+            assertThat(recoverVote(sites).isSuspect()).isFalse();
+
+            copyFiles(directory.resolve("log"), data.resolve("log"));
+            copyFiles(directory.resolve("store"), data.resolve("store"));
+
+            assertThat(recoverVote(sites).isSuspect()).isTrue();
+        }
+    }
+
+    @Test
+    void suspectsFoundingDirectoryThatIsUsedAgain() throws Exception {
+        try (TestSites sites = new TestSites(directory, 2, Map.of())) {
+            Path data = sites.getConfiguration(2).getDataDirectory();
+            copyFiles(data, directory.resolve("founding"));
+            sites.startAll();
+            sites.stopSite(1);
+            sites.stopSite(2);
+            MoreFiles.deleteRecursively(data);
+            Files.move(directory.resolve("founding"), data);
+
+            sites.startSite(1);
+            sites.startSite(2);
+
+            await().atMost(TestSites.TIMEOUT)
+                    .until(() -> Vote.decode(
+                                    StateFile.read(data.resolve("vote")).bytes())
+                            .isSuspect());
+        }
+    }
+
+    private static Vote recoverVote(TestSites sites) throws IOException {
+        try (DataDirectory data = DataDirectory.open(sites.getConfiguration(1));
+                SegmentedLog log = SegmentedLog.open(data.getLogDirectory(), 2 << 20)) {
+            OrderState state = StoreFiles.readStore(data.getPath().resolve("store"), Engine::readOrderState);
+            return LogRecovery.recoverLog(log, data, state, state.getConfiguration())
+                    .vote();
+        }
+    }
+
+    private static void copyFiles(Path source, Path target) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("cp", "-a", source + "/.", target.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}
