@@ -22,7 +22,9 @@ class ScriptedComparisonTest {
                 "hotel",
                 "edge_cases",
                 "records_and_constraints",
-                "planner_edges"
+                "planner_edges",
+                "definitions",
+                "query_forms"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

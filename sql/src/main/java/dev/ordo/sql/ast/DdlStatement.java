@@ -188,6 +188,11 @@ public sealed interface DdlStatement extends Statement {
     /** {@code SCHEMA CHANGE CANCEL oid}, or {@code CANCEL EXPIRED} if {@code oid} is 0. */
     record CancelSchemaChange(int oid) implements DdlStatement {}
 
-    /** VACUUM, ANALYZE or LOCK TABLE, which only check that the tables exist. */
-    record Maintenance(String commandTag, List<QualifiedName> tables) implements DdlStatement {}
+    /**
+     * VACUUM, ANALYZE or LOCK TABLE, which only check the tables.
+     *
+     * @param privileges upper-case names, of which the role needs one on each table; empty if it needs none
+     */
+    record Maintenance(String commandTag, List<QualifiedName> tables, List<String> privileges)
+            implements DdlStatement {}
 }

@@ -21,12 +21,15 @@ public sealed interface DmlStatement extends Statement
             @Nullable WithClause with,
             QualifiedName table,
             @Nullable String alias,
-            List<String> columns,
+            List<InsertTarget> columns,
             Overriding overriding,
             @Nullable Query source,
             @Nullable OnConflict onConflict,
             List<SelectItem> returning)
             implements DmlStatement {}
+
+    /** A column of INSERT, or the part of it that {@code subscripts} select. */
+    record InsertTarget(String column, List<Expression> subscripts) {}
 
     /** UPDATE. */
     record Update(

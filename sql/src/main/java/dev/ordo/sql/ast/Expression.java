@@ -39,7 +39,11 @@ public sealed interface Expression {
     record NumericLiteral(String text) implements Expression {}
 
     /** A quoted string, whose type is not yet known. */
-    record StringLiteral(String value) implements Expression {}
+    record StringLiteral(String value, SourcePosition position) implements Expression {
+        public StringLiteral(String value) {
+            this(value, SourcePosition.NONE);
+        }
+    }
 
     /** {@code $number}, counted from 1. */
     record Parameter(int number) implements Expression {}

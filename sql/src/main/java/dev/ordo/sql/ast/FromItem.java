@@ -17,13 +17,17 @@ public sealed interface FromItem {
             boolean withOrdinality,
             @Nullable Alias alias) implements FromItem {}
 
-    /** A join. It has at most one of {@code condition}, {@code usingColumns} and {@code isNatural}. */
+    /** A join. It has at most one of {@code condition}, {@code usingColumns} and {@code isNatural}.
+     *
+     * @param usingAlias the name of the merged columns, from {@code USING (...) AS name}
+     */
     record Join(
             JoinType type,
             FromItem left,
             FromItem right,
             @Nullable Expression condition,
             List<String> usingColumns,
+            @Nullable String usingAlias,
             boolean isNatural)
             implements FromItem {}
 

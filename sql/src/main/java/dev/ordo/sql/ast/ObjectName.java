@@ -32,6 +32,8 @@ public record ObjectName(
         TYPE,
         FUNCTION,
         PROCEDURE,
+        /** A function or a procedure. */
+        ROUTINE,
         ROLE,
         COLUMN,
         CONSTRAINT,

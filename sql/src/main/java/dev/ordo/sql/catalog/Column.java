@@ -2,6 +2,7 @@ package dev.ordo.sql.catalog;
 
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.type.SqlType;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public record Column(
         ALWAYS,
         BY_DEFAULT
     }
+
+    /** The names of PostgreSQL's system columns. */
+    public static final Set<String> SYSTEM_NAMES = Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
     /** Creates a nullable column without a default. */
     public static Column of(int id, String name, SqlType type) {

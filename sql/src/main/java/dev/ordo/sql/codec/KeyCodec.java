@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.Interval;
+import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -83,22 +83,21 @@ public final class KeyCodec {
                 }
                 yield members;
             }
-            case JSON, JSONB, PSEUDO -> throw createUnsupported(type);
+            case JSONB -> new Jsonb(first == TERMINATOR ? List.of() : JsonbKeys.decodeNode(in, isDescending));
+            case JSON, PSEUDO -> throw createUnsupported(type);
         };
     }
 
     /** Returns whether the type can be a key column. */
     public static boolean isSupported(SqlType type) {
-        return type.isArray()
-                ? isSupported(type.elementType())
-                : Values.isComparable(type) && type.kind() != TypeKind.JSONB;
+        return type.isArray() ? isSupported(type.elementType()) : Values.isComparable(type);
     }
 
     /** Returns false if equal values can differ (1.0 and 1.00), so that the row must store the column too. */
     public static boolean isLossless(SqlType type) {
         return switch (type.kind()) {
             case NUMERIC, PADDED_TEXT -> type.modifier() >= 0;
-            case FLOAT, INTERVAL, RECORD -> false;
+            case FLOAT, INTERVAL, RECORD, JSONB -> false;
             case ARRAY -> isLossless(type.elementType());
             default -> true;
         };
@@ -157,7 +156,15 @@ public final class KeyCodec {
                 }
                 out.writeByte(TERMINATOR);
             }
-            case JSON, JSONB, PSEUDO -> throw createUnsupported(type);
+            case JSONB -> {
+                // An empty array at the top level sorts below all other values.
+                if (((Jsonb) value).root().equals(List.of())) {
+                    out.writeByte(TERMINATOR);
+                } else {
+                    JsonbKeys.encodeNode(out.writeByte(MARKER), ((Jsonb) value).root());
+                }
+            }
+            case JSON, PSEUDO -> throw createUnsupported(type);
         }
     }
 

@@ -16,6 +16,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
@@ -71,6 +72,14 @@ final class ColumnCommands {
                         SqlState.INVALID_TABLE_DEFINITION,
                         "column \"" + column.name() + "\" has pseudo-type " + column.type());
             }
+        }
+    }
+
+    /** Checks the name of a new column of a table. */
+    static void checkColumnName(String name) {
+        if (Column.SYSTEM_NAMES.contains(name)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_COLUMN, "column name \"" + name + "\" conflicts with a system column name");
         }
     }
 
@@ -156,6 +165,7 @@ final class ColumnCommands {
             context.skipOrThrow(action.ifNotExists(), SqlState.DUPLICATE_COLUMN, describeDuplicate(table, name));
             return;
         }
+        checkColumnName(name);
         Table plainTable = table.withColumn(createPlainColumn(table.lastColumnId() + 1, action.column()));
         checkColumns(plainTable.columns());
         context.editor.put(plainTable);
@@ -190,7 +200,7 @@ final class ColumnCommands {
         Object value = expression == null ? null : expression.evaluate(new Object[columnCount]);
         if (value != null) {
             context.editor.put(newTable.withColumn(
-                    column.withMissingValue(TextFormat.format(column.type(), value, context.execution))));
+                    column.withMissingValue(TextFormat.format(column.type(), value, ConstantContext.INSTANCE))));
         } else if (column.notNull() && !context.isEmpty(table)) {
             throw RowValidator.createNullError(table, column);
         }
@@ -199,6 +209,7 @@ final class ColumnCommands {
 
     void renameColumn(Table table, AlterTableAction.RenameColumn action) {
         Column column = table.getColumn(action.column());
+        checkColumnName(action.newName());
         if (table.findColumn(action.newName()) != null) {
             throw new SqlException(SqlState.DUPLICATE_COLUMN, describeDuplicate(table, action.newName()));
         }

@@ -20,6 +20,8 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** ALTER COLUMN TYPE. It rewrites the table unless the new type stores every old value identically. */
@@ -38,25 +40,48 @@ final class ColumnTypeChange {
         this.action = action;
     }
 
-    void apply() {
-        checkDependents();
-        SourceExpression source = action.conversion() != null
-                ? action.conversion()
-                : Parser.parseExpression(Identifiers.quote(column.name()));
-        RowExpression conversion = context.bind(table, source, ExpressionKind.CHECK, newType);
-        Table newTable = createNewDefinition();
-        boolean needsRewrite = action.conversion() != null || !isWidening(column.type(), newType);
-        if (needsRewrite) {
-            int columnIndex = table.getColumnIndex(column.id());
+    /** Applies the changes of one statement in one pass, so that every conversion reads the old row. */
+    static void applyAll(DdlContext context, Table table, List<ColumnTypeChange> changes) {
+        Map<Integer, RowExpression> conversions = new TreeMap<>();
+        Table newTable = table;
+        for (ColumnTypeChange change : changes) {
+            change.checkDependents();
+            if (conversions.put(table.getColumnIndex(change.column.id()), change.bindConversion()) != null) {
+                throw new SqlException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "cannot alter type of column \"" + change.column.name() + "\" twice");
+            }
+            newTable = newTable.withColumn(change.column.withType(change.newType));
+        }
+        for (ColumnTypeChange change : changes) {
+            change.checkValueSource(newTable);
+        }
+        newTable = rebindMembers(context, newTable);
+        if (changes.stream().anyMatch(ColumnTypeChange::needsRewrite)) {
             new TableStorage(context).rewrite(table, newTable, row -> {
                 @Nullable Object[] newRow = row.clone();
-                newRow[columnIndex] = conversion.evaluate(row);
+                conversions.forEach((columnIndex, conversion) -> newRow[columnIndex] = conversion.evaluate(row));
                 return newRow;
             });
         } else {
             context.editor.put(newTable);
         }
-        checkForeignKeys(needsRewrite);
+        changes.forEach(ColumnTypeChange::updateDependents);
+    }
+
+    private RowExpression bindConversion() {
+        SourceExpression source = action.conversion() != null
+                ? action.conversion()
+                : Parser.parseExpression(Identifiers.quote(column.name()));
+        return context.bind(table, source, ExpressionKind.CHECK, newType);
+    }
+
+    private boolean needsRewrite() {
+        return action.conversion() != null || !isWidening(column.type(), newType);
+    }
+
+    private void updateDependents() {
+        checkForeignKeys(needsRewrite());
         if (column.identity() != Column.Identity.NONE) {
             for (Sequence sequence : context.getCatalog().getOwnedSequences(table.oid(), column.id())) {
                 new SequenceCommands(context)
@@ -86,18 +111,21 @@ final class ColumnTypeChange {
         }
     }
 
-    private Table createNewDefinition() {
-        Table newTable = table.withColumn(column.withType(newType));
-        ColumnCommands.checkColumns(newTable.columns());
+    private void checkValueSource(Table newTable) {
         SourceExpression valueSource = column.generation() != null ? column.generation() : column.defaultValue();
         if (valueSource != null) {
             context.bind(newTable, valueSource, ExpressionKind.CHECK, newType);
         }
-        for (CheckConstraint check : table.checks()) {
+    }
+
+    /** Checks the constraints and indexes of newTable against its column types, and gives the index keys those types. */
+    private static Table rebindMembers(DdlContext context, Table newTable) {
+        ColumnCommands.checkColumns(newTable.columns());
+        for (CheckConstraint check : newTable.checks()) {
             context.bind(newTable, check.condition(), ExpressionKind.CHECK, Types.BOOL);
         }
         List<Index> indexes = new ArrayList<>();
-        for (Index index : table.indexes()) {
+        for (Index index : newTable.indexes()) {
             if (index.predicate() != null) {
                 context.bind(newTable, index.predicate(), ExpressionKind.IMMUTABLE, Types.BOOL);
             }

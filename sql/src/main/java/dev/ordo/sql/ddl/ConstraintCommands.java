@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
 import java.util.List;
@@ -118,7 +119,7 @@ final class ConstraintCommands {
         @Nullable Object[] row = new Object[table.columns().size()];
         row[row.length - 1] = column.missingValue() == null
                 ? null
-                : TextFormat.parse(column.type(), column.missingValue(), context.execution);
+                : TextFormat.parse(column.type(), column.missingValue(), ConstantContext.INSTANCE);
         try {
             new RowValidator(context, table).requireCheck(check).checkRow(row);
         } catch (SqlException e) {
@@ -206,11 +207,13 @@ final class ConstraintCommands {
                     "index \"%s\" of table \"%s\" does not exist".formatted(indexName, table.name()));
         }
         Index index = found.index();
-        if (index.kind() != Index.Kind.UNIQUE_INDEX || !index.getExpressions().isEmpty()) {
+        if (index.kind() != Index.Kind.UNIQUE_INDEX
+                || !index.getExpressions().isEmpty()
+                || index.keys().stream().anyMatch(key -> key.descending() || key.nullsFirst())) {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE,
                     "index \"" + indexName
-                            + "\" must be unique, on plain columns, not partial, and not yet a constraint");
+                            + "\" must be unique, on plain columns in their default order, not partial, and not yet a constraint");
         }
         return index;
     }

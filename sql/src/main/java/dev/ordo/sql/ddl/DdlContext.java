@@ -22,12 +22,17 @@ import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -146,12 +151,34 @@ final class DdlContext {
     /** Checks {@code expression}, and returns it as stored: objects with their schema, columns without their table. */
     SourceExpression prepareForStorage(
             @Nullable Table table, SourceExpression expression, ExpressionKind kind, @Nullable SqlType targetType) {
-        bind(table, expression, kind, targetType);
-
-        SourceExpression bare = expression.expression() instanceof Expression.Row
-                ? expression
-                : Parser.parseExpression(TextEditor.removeOuterParentheses(expression.text()));
+        // The first binding reports errors at their positions in the statement.
+        bind(table, expression, kind == ExpressionKind.IMMUTABLE ? ExpressionKind.CHECK : kind, targetType);
+        String text = expression.expression() instanceof Expression.Row
+                ? expression.text()
+                : TextEditor.removeOuterParentheses(expression.text());
+        TextEditor literalEditor = new TextEditor(text);
+        normalizeLiterals(
+                literalEditor,
+                bind(table, Parser.parseExpression(text), ExpressionKind.CHECK, targetType)
+                        .getDateTimeLiterals());
+        SourceExpression bare = Parser.parseExpression(literalEditor.getText());
+        bind(table, bare, kind, targetType);
         return renameColumn(createQualifier().rewriteExpression(bare), "", "");
+    }
+
+    /** Replaces each of dateTimeLiterals by its value in this session, in a form that every session reads alike. */
+    void normalizeLiterals(TextEditor textEditor, Map<Integer, SqlType> dateTimeLiterals) {
+        for (Token token : textEditor.getTokens()) {
+            SqlType type = dateTimeLiterals.get(token.start());
+            if (type != null) {
+                Object value = TextFormat.parse(type, token.text(), execution);
+                boolean isInterval = (type.isArray() ? type.elementType() : type).kind() == TypeKind.INTERVAL;
+                textEditor.replaceToken(
+                        token,
+                        Identifiers.quoteLiteral(
+                                TextFormat.format(type, value, isInterval ? ConstantContext.INSTANCE : execution)));
+            }
+        }
     }
 
     /** Creates a rewriter that adds the schema to each name that the session's search path resolves. */

@@ -34,7 +34,7 @@ public final class DdlExecutor {
             case DdlStatement.CreateTableAs create -> commandTag = new TableCommands(context).createTableAs(create);
             case DdlStatement.AlterTable alter -> new TableCommands(context).alterTable(alter);
             case DdlStatement.Truncate truncate -> new TableCommands(context).truncate(truncate);
-            case DdlStatement.Maintenance maintenance -> maintenance.tables().forEach(context::getRelation);
+            case DdlStatement.Maintenance maintenance -> new TableCommands(context).checkTables(maintenance);
             case DdlStatement.CreateIndex create -> new IndexCommands(context).createIndex(create);
             case DdlStatement.CreateView create -> new ViewCommands(context).createView(create);
             case DdlStatement.CreateSequence create -> new SequenceCommands(context).createSequence(create);

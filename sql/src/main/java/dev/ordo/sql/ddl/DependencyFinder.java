@@ -19,6 +19,7 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what would break if an object or a column were dropped. */
@@ -142,11 +143,15 @@ final class DependencyFinder {
         return dependents;
     }
 
-    /** Returns the foreign keys that rely on {@code member}. */
+    /** Returns the foreign keys that rely on {@code member}, and the views that group by it. */
     List<Dependent> findDependents(Table table, TableMember member) {
-        return catalog.getReferencingKeys(table.oid()).stream()
-                .filter(key -> key.referencedIndexOid() == member.oid())
-                .<Dependent>map(key -> new DependentMember(catalog.getTable(key.tableOid()), key))
+        return Stream.<Dependent>concat(
+                        catalog.getReferencingKeys(table.oid()).stream()
+                                .filter(key -> key.referencedIndexOid() == member.oid())
+                                .map(key -> new DependentMember(catalog.getTable(key.tableOid()), key)),
+                        catalog.getObjects(View.class).stream()
+                                .filter(view -> view.dependencies().contains(new View.Dependency(member.oid(), 0)))
+                                .map(DependentObject::new))
                 .toList();
     }
 

@@ -106,6 +106,7 @@ final class DropCommands {
             Table table = context.getTable(object.oid());
             new TableStorage(context).deleteStorage(table);
             table.indexes().forEach(index -> dropComment(index.oid(), 0));
+            table.indexes().forEach(index -> dropComment(index.oid(), Comment.KEY_CONSTRAINT));
             table.getConstraints().forEach(constraint -> dropComment(constraint.oid(), 0));
             removeObject(table.oid());
             table.columns().forEach(column -> dropColumnAttachments(table, column));
@@ -204,6 +205,7 @@ final class DropCommands {
             }
         }
         dropComment(memberOid, 0);
+        dropComment(memberOid, Comment.KEY_CONSTRAINT);
     }
 
     private void dropDependents(String description, List<Dependent> dependents) {

@@ -26,7 +26,7 @@ import java.util.Set;
 
 /** CREATE TYPE AS ENUM and ALTER TYPE. Rows store a label's sort key, so no change rewrites them. */
 final class EnumCommands {
-    /** The distance between the sort keys of appended labels: room for 20 insertions at one position. */
+    /** The distance between the sort keys of appended labels: room for over 70 insertions beside one label. */
     private static final long SORT_KEY_GAP = 1 << 20;
 
     private final DdlContext context;
@@ -103,7 +103,16 @@ final class EnumCommands {
                     "too many enum labels were inserted before \""
                             + labels.get(index).name() + "\"");
         }
-        return lower + (upper - lower) / 2;
+        if (upper - lower > SORT_KEY_GAP / 16 || upper - lower < 8) {
+            return lower + (upper - lower) / 2;
+        }
+        // A series of insertions beside one label leaves most of the remaining distance for its continuation.
+        long distanceBelow =
+                index < 2 ? Long.MAX_VALUE : lower - labels.get(index - 2).sortKey();
+        long distanceAbove = index + 1 == labels.size()
+                ? Long.MAX_VALUE
+                : labels.get(index + 1).sortKey() - upper;
+        return distanceBelow < distanceAbove ? lower + (upper - lower) / 8 : upper - (upper - lower) / 8;
     }
 
     void renameLabel(DdlStatement.RenameEnumLabel statement) {

@@ -3,6 +3,7 @@ package dev.ordo.sql.ddl;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
@@ -30,6 +31,12 @@ final class ForeignKeyBuilder {
         Table referenced = context.getTable(definition.referencedTable());
         context.access.checkPrivilege(referenced, Privilege.REFERENCES);
         List<Integer> columnIds = getColumnIds(table, definition.columns());
+        if (assignsColumns(definition)
+                && columnIds.stream().anyMatch(id -> table.getColumn(id).generation() != null)) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "invalid ON UPDATE or ON DELETE action for foreign key constraint containing generated column");
+        }
         if (definition.referencedColumns().isEmpty() && referenced.findPrimaryKey() == null) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
@@ -62,6 +69,13 @@ final class ForeignKeyBuilder {
                 false);
         checkTypes(key);
         return key;
+    }
+
+    private static boolean assignsColumns(TableConstraint.ForeignKey definition) {
+        Set<ReferentialAction> resets = Set.of(ReferentialAction.SET_NULL, ReferentialAction.SET_DEFAULT);
+        return resets.contains(definition.onDelete())
+                || resets.contains(definition.onUpdate())
+                || definition.onUpdate() == ReferentialAction.CASCADE;
     }
 
     private static List<Integer> getColumnIds(Table table, List<String> columnNames) {

@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
@@ -20,6 +21,7 @@ import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import java.util.ArrayList;
@@ -166,8 +168,10 @@ final class ObjectCommands {
                         .getColumn(name.memberName())
                         .id();
             } else {
-                objectOid = ConstraintCommands.getConstraint(context.getTable(name.name()), name.memberName())
-                        .oid();
+                TableMember constraint =
+                        ConstraintCommands.getConstraint(context.getTable(name.name()), name.memberName());
+                objectOid = constraint.oid();
+                columnId = constraint instanceof Index ? Comment.KEY_CONSTRAINT : 0;
             }
         }
         Comment existing = context.getCatalog().findComment(objectOid, columnId);

@@ -5,6 +5,7 @@ import dev.ordo.sql.ast.ObjectName.Kind;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
@@ -52,15 +53,19 @@ final class ObjectResolver {
             case ROLE ->
                 simpleName.equals(ObjectName.CURRENT_ROLE) ? context.access.getRole() : catalog.findRole(simpleName);
             case TYPE -> catalog.findEnum(name.name(), context.searchPath);
-            case FUNCTION, PROCEDURE -> catalog.findRoutine(name, context.searchPath);
+            case FUNCTION, PROCEDURE, ROUTINE -> catalog.findRoutine(name, context.searchPath);
             case DATABASE, EXTENSION ->
                 throw SqlException.unsupported("this command on the " + describeKind(name.kind()) + " " + simpleName);
         };
+        if (object instanceof Routine routine
+                && name.kind() == (routine.isProcedure() ? Kind.FUNCTION : Kind.PROCEDURE)) {
+            throw createWrongKindError(name);
+        }
         if (object == null) {
             SqlState state = switch (name.kind()) {
                 case TABLE, VIEW, SEQUENCE, COLUMN, CONSTRAINT -> SqlState.UNDEFINED_TABLE;
                 case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
-                case FUNCTION, PROCEDURE -> SqlState.UNDEFINED_FUNCTION;
+                case FUNCTION, PROCEDURE, ROUTINE -> SqlState.UNDEFINED_FUNCTION;
                 default -> SqlState.UNDEFINED_OBJECT;
             };
             String kind = name.memberName() != null ? "relation" : describeKind(name.kind());

@@ -65,6 +65,7 @@ final class PrivilegeCommands {
         return switch (statement.kind()) {
             case TABLE -> object instanceof Table || object instanceof View;
             case SEQUENCE -> object instanceof Sequence;
+            case ROUTINE -> object instanceof Routine;
             default ->
                 object instanceof Routine routine
                         && routine.isProcedure() == (statement.kind() == ObjectName.Kind.PROCEDURE);

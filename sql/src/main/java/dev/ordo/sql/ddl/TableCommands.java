@@ -3,11 +3,13 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
+    private static final int LAST_ACTION_RANK = 4;
+
     private final DdlContext context;
     private final ColumnCommands columns;
     private final ConstraintCommands constraints;
@@ -70,6 +74,7 @@ final class TableCommands {
 
     private Table putEmptyTable(Schema schema, String name, List<Column> tableColumns) {
         ColumnCommands.checkColumns(tableColumns);
+        tableColumns.forEach(column -> ColumnCommands.checkColumnName(column.name()));
         Table table = new Table(
                 context.createHeader(schema, name),
                 context.editor.allocateStorageId(),
@@ -111,24 +116,37 @@ final class TableCommands {
             context.sendNotice("relation \"" + statement.name() + "\" does not exist, skipping");
             return;
         }
-        int tableOid = context.getTableForChange(statement.name()).oid();
-        // As in PostgreSQL, drops come first, and new constraints can use new columns.
-        for (AlterTableAction action : statement.actions().stream()
-                .sorted(Comparator.comparingInt(TableCommands::getActionRank))
-                .toList()) {
-            applyAction(context.getTable(tableOid), action);
+        Table oldTable = context.getTableForChange(statement.name());
+        int tableOid = oldTable.oid();
+        // As in PostgreSQL, drops come first, then type changes, and new constraints can use new columns.
+        for (int rank = 0; rank <= LAST_ACTION_RANK; rank++) {
+            List<ColumnTypeChange> typeChanges = new ArrayList<>();
+            for (AlterTableAction action : statement.actions()) {
+                if (getActionRank(action, oldTable) == rank) {
+                    applyAction(context.getTable(tableOid), action, typeChanges);
+                }
+            }
+            if (!typeChanges.isEmpty()) {
+                ColumnTypeChange.applyAll(context, context.getTable(tableOid), typeChanges);
+            }
         }
     }
 
-    private static int getActionRank(AlterTableAction action) {
+    private static int getActionRank(AlterTableAction action, Table oldTable) {
         return switch (action) {
-            case AlterTableAction.DropColumn _, AlterTableAction.DropConstraint _ -> 0;
-            case AlterTableAction.AddConstraint _, AlterTableAction.ValidateConstraint _ -> 2;
-            default -> 1;
+            case AlterTableAction.DropColumn _, AlterTableAction.DropConstraint _, AlterTableAction.DropIdentity _ -> 0;
+            case AlterTableAction.SetDefault set
+            when set.value() == null && oldTable.findColumn(set.column()) != null -> 0;
+            case AlterTableAction.SetNotNull set when !set.notNull() && oldTable.findColumn(set.column()) != null -> 0;
+            case AlterTableAction.SetType _ -> 1;
+            case AlterTableAction.AddColumn _ -> 2;
+            case AlterTableAction.AddConstraint _, AlterTableAction.ValidateConstraint _ -> LAST_ACTION_RANK;
+            default -> 3;
         };
     }
 
-    private void applyAction(Table table, AlterTableAction action) {
+    /** Applies action, or adds it to typeChanges, which are applied together. */
+    private void applyAction(Table table, AlterTableAction action, List<ColumnTypeChange> typeChanges) {
         switch (action) {
             case AlterTableAction.AddColumn add -> columns.addColumn(table, add);
             case AlterTableAction.DropColumn drop -> new DropCommands(context, drop.cascade()).dropColumn(table, drop);
@@ -136,7 +154,7 @@ final class TableCommands {
             case AlterTableAction.SetDefault set -> columns.setDefault(table, set);
             case AlterTableAction.SetNotNull set ->
                 columns.setNotNull(table, table.getColumn(set.column()), set.notNull());
-            case AlterTableAction.SetType set -> new ColumnTypeChange(context, table, set).apply();
+            case AlterTableAction.SetType set -> typeChanges.add(new ColumnTypeChange(context, table, set));
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);
@@ -187,6 +205,18 @@ final class TableCommands {
                 if (tableOids.contains(sequence.ownerTableOid())) {
                     new SequenceCommands(context).restart(sequence);
                 }
+            }
+        }
+    }
+
+    void checkTables(DdlStatement.Maintenance statement) {
+        List<Privilege> privileges =
+                statement.privileges().stream().map(Privilege::valueOf).toList();
+        for (QualifiedName name : statement.tables()) {
+            Relation relation = context.getRelation(name);
+            if (!privileges.isEmpty()
+                    && privileges.stream().noneMatch(privilege -> context.access.hasPrivilege(relation, privilege))) {
+                context.access.checkPrivilege(relation, privileges.getFirst());
             }
         }
     }

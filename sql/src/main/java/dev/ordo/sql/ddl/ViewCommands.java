@@ -91,13 +91,14 @@ final class ViewCommands {
                 .toList();
     }
 
-    /** Replaces each star with its columns, and adds the schema to each relation. */
+    /** Replaces each star with its columns, normalizes the literals, and adds the schema to each relation. */
     private String expandNames(String queryText, QueryDescription description) {
         if (description.starExpansions().containsKey(SourcePosition.NONE.offset())) {
             throw SqlException.unsupported("TABLE in a view");
         }
         Catalog catalog = context.getCatalog();
         TextEditor editor = new TextEditor(queryText);
+        context.normalizeLiterals(editor, description.dateTimeLiterals());
         description
                 .starExpansions()
                 .forEach((offset, columns) -> editor.replaceName(new SourcePosition(offset), columns));

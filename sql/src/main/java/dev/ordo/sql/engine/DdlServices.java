@@ -145,7 +145,13 @@ final class DdlServices implements DdlSupport {
     @Override
     public Consumer<@Nullable Object[]> openRowWriter(Catalog catalog, Table table) {
         TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table, false);
-        return row -> writer.insertRow(writer.completeRow(row.clone(), execution));
+        return row ->
+                runAsTableOwner(catalog, table, () -> writer.insertRow(writer.completeRow(row.clone(), execution)));
+    }
+
+    /** The functions in a table's definition are its owner's choice, so they must not get the privileges of another role. */
+    private <T extends @Nullable Object> T runAsTableOwner(Catalog catalog, Table table, Supplier<T> action) {
+        return execution.runAs(catalog.getRole(table.header().ownerOid()).name(), null, true, action);
     }
 
     @Override
@@ -154,11 +160,14 @@ final class DdlServices implements DdlSupport {
         List<Index> indexes = Stream.concat(table.indexes().stream().filter(table::isClustered), Stream.of(index))
                 .toList();
         TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table.withIndexes(indexes), false);
-        return scanEntries(
+        return this.<byte @Nullable []>runAsTableOwner(
+                catalog,
                 table,
-                startKey,
-                rowCount,
-                (key, value) -> writer.backfillEntry(writer.getIndexes().getLast(), key, value, execution));
+                () -> scanEntries(
+                        table,
+                        startKey,
+                        rowCount,
+                        (key, value) -> writer.backfillEntry(writer.getIndexes().getLast(), key, value, execution)));
     }
 
     @Override

@@ -7,9 +7,16 @@ import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.ast.TableConstraint.Deferrability;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.ddl.StagedLoads;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -19,6 +26,7 @@ import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.ValueContext;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares statements and caches their plans. A site has one instance, which is thread-safe. */
@@ -100,9 +108,32 @@ public final class SqlEngine {
     /** Implements SET CONSTRAINTS, and runs the pending checks that it makes immediate. */
     public void setConstraintMode(
             SessionStatement.SetConstraints statement, KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        statement.names().forEach(name -> checkConstraintName(name, statement.isDeferred(), execution));
         context.getDeferredConstraints()
                 .setMode(statement.names().stream().map(QualifiedName::name).toList(), statement.isDeferred());
         checkDeferredConstraints(transaction, context, false);
+    }
+
+    private static void checkConstraintName(QualifiedName name, boolean isDeferred, Execution execution) {
+        Catalog catalog = execution.getCatalog();
+        for (Schema schema : catalog.getCandidateSchemas(name, execution.getExpandedSearchPath())) {
+            List<TableMember> constraints = catalog.getObjects(Table.class).stream()
+                    .filter(table -> table.schemaOid() == schema.oid())
+                    .map(table -> table.findConstraint(name.name()))
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (isDeferred
+                    && !constraints.stream()
+                            .allMatch(constraint -> constraint instanceof ForeignKey key
+                                    && key.deferrability() != Deferrability.NOT_DEFERRABLE)) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
+            }
+            if (!constraints.isEmpty()) {
+                return;
+            }
+        }
+        throw new SqlException(SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");
     }
 
     /** Returns context with the names of the objects in the catalog of transaction, to format regclass and the like. */

@@ -96,8 +96,24 @@ public final class Modifications {
             };
         }
 
+        /** Evaluates the volatile values last, so that an invalid constant does not consume a sequence value. */
+        private @Nullable Object[] evaluateValues(Frame frame) {
+            @Nullable Object[] row = new Object[values.length];
+            for (int i = 0; i < row.length; i++) {
+                if (!values[i].isVolatile()) {
+                    row[i] = values[i].evaluate(frame);
+                }
+            }
+            for (int i = 0; i < row.length; i++) {
+                if (values[i].isVolatile()) {
+                    row[i] = values[i].evaluate(frame);
+                }
+            }
+            return row;
+        }
+
         private boolean writeRow(Frame frame, @Nullable Set<ByteBuffer> writtenKeys) {
-            Frame row = target.writer.completeRow(frame.evaluateAll(values), frame.execution);
+            Frame row = target.writer.completeRow(evaluateValues(frame), frame.execution);
             target.writer.checkDefinitionIsCurrent(frame.execution);
             if (onConflict != null) {
                 for (IndexLayout arbiter : onConflict.arbiters) {

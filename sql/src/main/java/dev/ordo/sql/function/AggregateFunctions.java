@@ -20,10 +20,12 @@ import static dev.ordo.sql.type.Types.TIME;
 import static dev.ordo.sql.type.Types.TIMESTAMP;
 import static dev.ordo.sql.type.Types.TIMESTAMPTZ;
 
+import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.function.FunctionBody.Accumulator;
 import dev.ordo.sql.type.Interval;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -100,6 +102,7 @@ final class AggregateFunctions {
         all.define("bool_and", BOOL, BOOL).aggregate(_ -> new Reduction((a, b) -> (Boolean) a && (Boolean) b));
         all.define("bool_or", BOOL, BOOL).aggregate(_ -> new Reduction((a, b) -> (Boolean) a || (Boolean) b));
         all.define("string_agg", TEXT, TEXT, TEXT).aggregate(_ -> new Concatenation());
+        all.define("string_agg", Types.BYTEA, Types.BYTEA, Types.BYTEA).aggregate(_ -> new ByteConcatenation());
         all.define("array_agg", ANYARRAY, ANYELEMENT).aggregate(_ -> new Collector((values, _) -> values));
         all.addAlias("every", "bool_and");
         all.addAlias("variance", "var_samp");
@@ -210,6 +213,27 @@ final class AggregateFunctions {
         @Override
         public @Nullable Object getResult(FunctionContext context) {
             return text == null ? null : text.toString();
+        }
+    }
+
+    private static final class ByteConcatenation implements Accumulator {
+        private @Nullable ByteWriter bytes;
+
+        @Override
+        public void add(FunctionContext context, @Nullable Object[] arguments) {
+            if (arguments[0] instanceof byte[] value) {
+                if (bytes == null) {
+                    bytes = new ByteWriter();
+                } else if (arguments[1] instanceof byte[] delimiter) {
+                    bytes.writeBytes(delimiter);
+                }
+                Values.checkLength(bytes.writeBytes(value).size());
+            }
+        }
+
+        @Override
+        public @Nullable Object getResult(FunctionContext context) {
+            return bytes == null ? null : bytes.toByteArray();
         }
     }
 

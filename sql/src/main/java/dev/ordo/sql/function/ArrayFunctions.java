@@ -120,6 +120,17 @@ final class ArrayFunctions {
         all.define("array_position", INT4, ANYCOMPATIBLEARRAY, ANYCOMPATIBLE)
                 .nullable()
                 .scalar(call -> findPositions(call).stream().findFirst().orElse(null));
+        all.define("array_position", INT4, ANYCOMPATIBLEARRAY, ANYCOMPATIBLE, INT4)
+                .nullable()
+                .scalar(call -> {
+                    if (call.isNull(2) && !call.isNull(0)) {
+                        throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+                    }
+                    return findPositions(call).stream()
+                            .filter(position -> position >= call.getLong(2))
+                            .findFirst()
+                            .orElse(null);
+                });
         all.define("array_positions", INT4.arrayType(), ANYCOMPATIBLEARRAY, ANYCOMPATIBLE)
                 .nullable()
                 .scalar(call -> call.isNull(0) ? null : findPositions(call));

@@ -73,7 +73,10 @@ final class CalendarFunctions {
         long value = call.getLong(1);
         TypeKind kind = call.types().get(1).kind();
         if (!DateTimes.isFinite(value)) {
-            if (field.getMonths() >= 12 || field == TimeField.EPOCH || field == TimeField.ISOYEAR) {
+            if (field.getMonths() >= 12
+                    || field == TimeField.EPOCH
+                    || field == TimeField.ISOYEAR
+                    || field == TimeField.JULIAN) {
                 throw Numerics.createNonFiniteError();
             }
             return null;
@@ -96,6 +99,15 @@ final class CalendarFunctions {
                     field == TimeField.TIMEZONE
                             ? offset
                             : field == TimeField.TIMEZONE_HOUR ? offset / 3600 : offset / 60 % 60);
+        }
+        if (field == TimeField.JULIAN) {
+            long local = kind == TypeKind.DATE ? 0 : DateTimeFunctions.getLocal(call, 1);
+            return kind == TypeKind.DATE
+                    ? BigDecimal.valueOf(value + DateTimes.EPOCH_JULIAN_DAY)
+                    : BigDecimal.valueOf(DateTimes.getDate(local) + DateTimes.EPOCH_JULIAN_DAY)
+                            .add(NumericFunctions.divide(
+                                    BigDecimal.valueOf(DateTimes.getTime(local)),
+                                    BigDecimal.valueOf(DateTimes.MICROS_PER_DAY)));
         }
         LocalDate date = DateTimes.toLocalDate(
                 kind == TypeKind.DATE ? value : DateTimes.getDate(DateTimeFunctions.getLocal(call, 1)));

@@ -10,7 +10,6 @@ import static dev.ordo.sql.type.Types.TIMESTAMP;
 import static dev.ordo.sql.type.Types.TIMESTAMPTZ;
 
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.DateTimeFormat;
 import dev.ordo.sql.type.DateTimeParser;
@@ -22,23 +21,23 @@ import dev.ordo.sql.type.Values;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** {@code to_char}, {@code to_date} and {@code to_timestamp} with date and time templates. */
+/** {@code to_char} with date and time templates. {@link DateTemplateParser} reads what it writes. */
 final class DateTemplates {
     /** One template element. Keywords are in upper or lower case; names may also be capitalized. */
-    private static final Pattern ELEMENT = Pattern.compile(
+    static final Pattern ELEMENT = Pattern.compile(
             "(?<fill>FM|fm)?(?<key>(?i:HH24|HH12|HH|MI|MS|US|SSSSS?|SS|YYYY|YYY|YY|IYYY|IYY|IY|IW|IDDD|ID|MONTH|MON|MM|DAY|DY|DDD|DD|"
-                    + "WW|[AP]M|[AP]\\.M\\.|AD|BC|TZH|TZM|TZ|OF|FF[1-6]|CC|RM|FX|TM|[DQWJYI]))(?<suffix>TH|th)?|\"(?<quoted>[^\"]*+)\"?|.",
+                    + "WW|[AP]M|[AP]\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|TZH|TZM|TZ|OF|FF[1-6]|CC|RM|FX|TM|[DQWJYI]))(?<suffix>TH|th)?|"
+                    + "\"(?<quoted>(?:[^\"\\\\]++|\\\\.?)*+)\"?|\\\\\"|.",
             Pattern.DOTALL);
+
+    private static final Pattern ESCAPED_CHARACTER = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
     private DateTemplates() {}
 
@@ -48,12 +47,11 @@ final class DateTemplates {
         }
         all.define("to_date", DATE, TEXT, TEXT)
                 .stable()
-                .scalar(call -> createDate(parseFields(call.getText(0), call.getText(1))));
+                .scalar(call -> new DateTemplateParser(call.getText(0), call.getText(1)).createDate());
         all.define("to_timestamp", TIMESTAMPTZ, TEXT, TEXT)
                 .stable()
-                .scalar(call -> createTimestamp(
-                        parseFields(call.getText(0), call.getText(1)),
-                        call.context().getTimeZone()));
+                .scalar(call -> new DateTemplateParser(call.getText(0), call.getText(1))
+                        .createTimestamp(call.context().getTimeZone()));
     }
 
     private static @Nullable String formatValue(Call call) {
@@ -64,7 +62,7 @@ final class DateTemplates {
         for (Matcher element = ELEMENT.matcher(call.getText(1)); element.find(); ) {
             String key = element.group("key");
             if (key == null) {
-                out.append(Objects.requireNonNullElse(element.group("quoted"), element.group()));
+                out.append(getLiteral(element));
                 continue;
             }
             String text = formatField(call, key.toUpperCase(Locale.ROOT));
@@ -156,6 +154,7 @@ final class DateTemplates {
             case "WW" -> pad(Math.ceilDiv(date.getDayOfYear(), 7), 2);
             case "J" -> pad(date.getLong(JulianFields.JULIAN_DAY), 1);
             case "AD", "BC" -> date.getYear() > 0 ? "AD" : "BC";
+            case "A.D.", "B.C." -> date.getYear() > 0 ? "A.D." : "B.C.";
             case "TZ" -> call.types().getFirst().isSameAs(TIMESTAMPTZ) ? zone.getAbbreviation(call.getLong(0)) : "";
             case "OF" -> SqlTimeZone.formatOffset(offsetSeconds / 60 * 60);
             case "TZH" -> SqlTimeZone.formatOffset(offsetSeconds).substring(0, 3);
@@ -170,94 +169,14 @@ final class DateTemplates {
         return out.toString();
     }
 
-    /** Returns the text that each template keyword matched. */
-    private static Map<String, String> parseFields(String text, String template) {
-        Map<String, String> fields = new HashMap<>();
-        int position = 0;
-        for (Matcher element = ELEMENT.matcher(template); element.find() && position < text.length(); ) {
-            if (element.group("key") == null) {
-                String literal = Objects.requireNonNullElse(element.group("quoted"), element.group());
-                boolean isSeparator = element.group("quoted") == null && !Character.isLetterOrDigit(literal.charAt(0));
-                boolean isOffsetSign =
-                        "+-".indexOf(text.charAt(position)) >= 0 && template.startsWith("TZH", element.end());
-                position += isSeparator && (isOffsetSign || Character.isLetterOrDigit(text.charAt(position)))
-                        ? 0
-                        : literal.length();
-                continue;
-            }
-            String key = element.group("key").toUpperCase(Locale.ROOT);
-            Matcher value = Pattern.compile("\\s*+(" + getInputSyntax(key) + ")", Pattern.CASE_INSENSITIVE)
-                    .matcher(text)
-                    .region(position, text.length());
-            if (!value.lookingAt()) {
-                throw new SqlException(
-                        SqlState.INVALID_DATETIME_FORMAT,
-                        "invalid value \"" + text.substring(position) + "\" for \"" + key + "\"");
-            }
-            fields.put(
-                    switch (key) {
-                        case "MONTH" -> "MON";
-                        case "HH12" -> "HH";
-                        case "PM" -> "AM";
-                        case "MS" -> "US";
-                        default -> key;
-                    },
-                    value.group(1).toUpperCase(Locale.ROOT));
-            position = value.end() + (element.group("suffix") == null ? 0 : 2);
-        }
-        return fields;
+    /** Returns the text of an element that is not a keyword. */
+    static String getLiteral(Matcher element) {
+        return ESCAPED_CHARACTER
+                .matcher(Objects.requireNonNullElse(element.group("quoted"), element.group()))
+                .replaceAll("$1");
     }
 
-    private static String getInputSyntax(String key) {
-        return switch (key) {
-            case "YYYY" -> "\\d{1,4}";
-            case "YY", "MM", "DD", "HH24", "HH", "HH12", "MI", "SS", "TZM" -> "\\d{1,2}";
-            case "MS" -> "\\d{1,3}";
-            case "US" -> "\\d{1,6}";
-            case "TZH" -> "[+-]?\\d{1,2}";
-            case "AM", "PM" -> "[ap]m";
-            case "MONTH" -> String.join("|", DateTimeParser.MONTH_NAMES);
-            case "DAY" -> String.join("|", DateTimeParser.DAY_NAMES);
-            case "MON", "DY" ->
-                (key.equals("MON") ? DateTimeParser.MONTH_NAMES : DateTimeParser.DAY_NAMES)
-                        .stream().map(name -> name.substring(0, 3)).collect(Collectors.joining("|"));
-            default -> throw createUnsupportedKey(key);
-        };
-    }
-
-    private static long getNumber(Map<String, String> fields, String key, int defaultValue) {
-        return fields.containsKey(key) ? Integer.parseInt(fields.get(key)) : defaultValue;
-    }
-
-    private static long createDate(Map<String, String> fields) {
-        long shortYear = getNumber(fields, "YY", -1);
-        long year = shortYear < 0 ? getNumber(fields, "YYYY", 0) : shortYear + (shortYear < 70 ? 2000 : 1900);
-        long month = fields.containsKey("MON")
-                ? DateTimeParser.findName(DateTimeParser.MONTH_NAMES, fields.get("MON")) + 1L
-                : getNumber(fields, "MM", 1);
-        return DateTimes.createDate(year, month, getNumber(fields, "DD", 1));
-    }
-
-    private static long createTimestamp(Map<String, String> fields, SqlTimeZone sessionZone) {
-        long hour = getNumber(fields, "HH24", 0);
-        if (fields.containsKey("HH") || fields.containsKey("AM")) {
-            hour = getNumber(fields, "HH", (int) hour);
-            if (hour < 1 || hour > 12) {
-                throw new SqlException(
-                        SqlState.INVALID_DATETIME_FORMAT, "hour \"" + hour + "\" is invalid for the 12-hour clock");
-            }
-            hour = hour % 12 + ("PM".equals(fields.get("AM")) ? 12 : 0);
-        }
-        long fraction = Long.parseLong((fields.getOrDefault("US", "") + "000000").substring(0, 6));
-        long time = DateTimes.createTime(
-                hour, getNumber(fields, "MI", 0), getNumber(fields, "SS", 0) * MICROS_PER_SECOND + fraction);
-        long offsetSeconds = getNumber(fields, "TZH", 0) * 3600
-                + getNumber(fields, "TZM", 0) * (fields.getOrDefault("TZH", "").startsWith("-") ? -60 : 60);
-        return (fields.containsKey("TZH") ? SqlTimeZone.ofOffset((int) offsetSeconds) : sessionZone)
-                .toUtc(DateTimes.toTimestamp(createDate(fields), time));
-    }
-
-    private static SqlException createUnsupportedKey(String key) {
+    static SqlException createUnsupportedKey(String key) {
         return SqlException.unsupported("the template pattern " + key + " in this conversion");
     }
 }

@@ -41,6 +41,7 @@ final class FloatFunctions {
         defineUnary(all, "sign", a -> a > 0 ? 1 : a < 0 ? -1 : 0);
         defineUnary(all, "sqrt", a -> StrictMath.sqrt(checkSquareRootArgument(a)));
         defineUnary(all, "cbrt", StrictMath::cbrt);
+        defineUnary(all, "|/", a -> StrictMath.sqrt(checkSquareRootArgument(a)));
         defineUnary(
                 all, "exp", a -> Numerics.checkFloat(a == 1 ? Math.E : StrictMath.exp(a), true, Double.isInfinite(a)));
         defineUnary(all, "ln", a -> StrictMath.log(checkLogarithmArgument(a)));
@@ -58,7 +59,9 @@ final class FloatFunctions {
         all.define("^", FLOAT8, FLOAT8, FLOAT8).binary((Double a, Double b) -> {
             checkPowerArguments(a, b, b.isNaN() || b - Math.rint(b) == 0 || b.isInfinite());
             boolean isAnyInfinite = a.isInfinite() || b.isInfinite();
-            return a == 1 ? 1.0 : Numerics.checkFloat(StrictMath.pow(a, b), isAnyInfinite, isAnyInfinite || a == 0);
+            return a == 1 || (a == -1 && b.isInfinite())
+                    ? 1.0
+                    : Numerics.checkFloat(StrictMath.pow(a, b), isAnyInfinite, isAnyInfinite || a == 0);
         });
         all.define("pi", FLOAT8).scalar(_ -> Math.PI);
         all.define("random", FLOAT8)

@@ -115,6 +115,7 @@ public final class FunctionRegistry {
         JsonbEditors.register(all);
         JsonRecords.register(all);
         JsonFormatters.register(all);
+        JsonPaths.register(all);
         GenericFunctions.register(all);
         AggregateFunctions.register(all);
         all.addAlias("mod", "%");

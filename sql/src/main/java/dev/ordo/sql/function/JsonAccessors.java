@@ -66,6 +66,8 @@ final class JsonAccessors {
         }
         all.define("@>", BOOL, JSONB, JSONB).scalar(call -> checkContainment(call, 0, 1));
         all.define("<@", BOOL, JSONB, JSONB).scalar(call -> checkContainment(call, 1, 0));
+        all.define("jsonb_contains", BOOL, JSONB, JSONB).scalar(call -> checkContainment(call, 0, 1));
+        all.define("jsonb_contained", BOOL, JSONB, JSONB).scalar(call -> checkContainment(call, 1, 0));
         all.define("?", BOOL, JSONB, TEXT).binary(JsonAccessors::hasKey);
         all.define("?|", BOOL, JSONB, TEXT.arrayType())
                 .binary((Jsonb value, List<?> keys) ->

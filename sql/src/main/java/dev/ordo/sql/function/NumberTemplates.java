@@ -76,7 +76,7 @@ final class NumberTemplates {
         out.append(rounded.signum() < 0 ? "-" : template.group("sign") != null ? "+" : isFillMode ? "" : " ")
                 .append(" ".repeat(isFillMode ? 0 : paddingLength))
                 .reverse();
-        if (template.group("fraction") != null && (hasFraction || isFillMode)) {
+        if (hasFraction) {
             String plain = rounded.toPlainString();
             out.append('.')
                     .append(

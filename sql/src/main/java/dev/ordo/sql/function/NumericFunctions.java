@@ -130,8 +130,9 @@ final class NumericFunctions {
     }
 
     private static BigDecimal round(BigDecimal value, long scale, RoundingMode mode) {
-        return Numerics.normalize(
-                value.setScale(Math.clamp(scale, 1 - Numerics.MAX_INTEGER_DIGITS, Numerics.MAX_SCALE), mode));
+        BigDecimal rounded =
+                value.setScale(Math.clamp(scale, -1 - Numerics.MAX_INTEGER_DIGITS, Numerics.MAX_SCALE), mode);
+        return rounded.signum() == 0 && scale < 0 ? BigDecimal.ZERO : Numerics.normalize(rounded);
     }
 
     private static BigDecimal computeSquareRoot(BigDecimal value) {

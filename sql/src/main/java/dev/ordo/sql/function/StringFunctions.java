@@ -15,6 +15,7 @@ import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Utf8;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.sql.type.Values;
@@ -28,8 +29,9 @@ import java.util.stream.IntStream;
 
 /** String operators and functions. Positions and lengths count code points. */
 final class StringFunctions {
-    private static final Pattern FORMAT_SPECIFIER =
-            Pattern.compile("%(?:(\\d{1,9})\\$)?(-?)(\\d{0,9})(.?)", Pattern.DOTALL);
+    private static final Pattern FORMAT_SPECIFIER = Pattern.compile(
+            "%(?:(?<index>\\d{1,9})\\$)?(?<minus>-*+)(?:\\*(?:(?<widthIndex>\\d{1,9})\\$)?|(?<width>\\d{0,9}))(?<type>.?)",
+            Pattern.DOTALL);
     private static final long MAX_SEARCH_STEPS = 1L << 30;
 
     private StringFunctions() {}
@@ -318,17 +320,26 @@ final class StringFunctions {
                 out.append('%');
                 continue;
             }
-            index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
-            String text = formatArgument(call, index, specifier.group(4));
-            int width = specifier.group(3).isEmpty() ? 0 : Integer.parseInt(specifier.group(3));
+            long width;
+            if (specifier.group("width") != null) {
+                width = Long.parseLong("0" + specifier.group("width"));
+            } else {
+                index = specifier.group("widthIndex") == null
+                        ? index + 1
+                        : Integer.parseInt(specifier.group("widthIndex"));
+                String widthText = formatArgument(call, index, "s");
+                width = call.isNull(index) ? 0 : (Long) TextFormat.parse(INT4, widthText, call.context());
+            }
+            index = specifier.group("index") == null ? index + 1 : Integer.parseInt(specifier.group("index"));
+            String text = formatArgument(call, index, specifier.group("type"));
             reserveText(
                     call.context(),
                     out.append(pad(
                                     call.context(),
                                     text,
-                                    Math.max(width, countCharacters(text)),
+                                    Math.max(Math.abs(width), countCharacters(text)),
                                     " ",
-                                    specifier.group(2).isEmpty()))
+                                    specifier.group("minus").isEmpty() && width >= 0))
                             .length());
         }
         return specifier.appendTail(out).toString();

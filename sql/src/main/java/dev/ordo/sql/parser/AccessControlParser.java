@@ -40,7 +40,9 @@ final class AccessControlParser {
                     "connection",
                     "valid",
                     "admin",
-                    "role");
+                    "role",
+                    "user",
+                    "sysid");
             if (tokens.isAtAny("superuser", "nosuperuser")) {
                 isSuperuser = tokens.next().is("superuser");
             } else if (tokens.isAtAny("login", "nologin")) {
@@ -83,6 +85,7 @@ final class AccessControlParser {
             case "tables" -> Kind.TABLE;
             case "sequences" -> Kind.SEQUENCE;
             case "procedures" -> Kind.PROCEDURE;
+            case "routines" -> Kind.ROUTINE;
             default -> Kind.FUNCTION;
         };
         tokens.expect("in", "schema");

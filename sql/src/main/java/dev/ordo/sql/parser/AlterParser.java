@@ -48,7 +48,7 @@ final class AlterParser {
                         object.name(), ifExists, new SequenceOptionParser(parser).parseOptions());
             case TYPE -> parseAlterEnum(object.name());
             case ROLE -> {
-                tokens.rejectAny("ALTER ROLE ... ", "set", "reset", "in");
+                tokens.rejectAny("ALTER ROLE ... ", "set", "reset", "in", "add", "drop");
                 yield new DdlStatement.AlterRole(
                         object.name().name(), new AccessControlParser(parser).parseRoleOptions(false));
             }
@@ -58,6 +58,9 @@ final class AlterParser {
     }
 
     private DdlStatement parseAlterEnum(QualifiedName name) {
+        if (tokens.peek(1).is("attribute") || tokens.isAt("set")) {
+            throw tokens.createUnsupportedError("ALTER TYPE of a type other than an enum");
+        }
         if (tokens.accept("rename", "value")) {
             String label = tokens.expectString();
             tokens.expect("to");

@@ -3,6 +3,7 @@ package dev.ordo.sql.parser;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -116,13 +117,16 @@ final class CommandParser {
             tokens.next();
         }
         if (tokens.isAtStatementEnd()) {
-            return new DdlStatement.Maintenance(commandTag, List.of());
+            return new DdlStatement.Maintenance(commandTag, List.of(), List.of());
         }
-        return new DdlStatement.Maintenance(commandTag, tokens.parseList(() -> {
-            QualifiedName table = tokens.expectQualifiedName();
-            tokens.parseOptionalIdentifierList();
-            return table;
-        }));
+        return new DdlStatement.Maintenance(
+                commandTag,
+                tokens.parseList(() -> {
+                    QualifiedName table = tokens.expectQualifiedName();
+                    tokens.parseOptionalIdentifierList();
+                    return table;
+                }),
+                List.of());
     }
 
     private Statement parseSchemaChange() {
@@ -152,12 +156,18 @@ final class CommandParser {
     private Statement parseLock() {
         tokens.accept("table");
         List<QualifiedName> tables = tokens.parseList(() -> FromParser.parseTableName(tokens));
+        List<String> privileges = new ArrayList<>(List.of("UPDATE", "DELETE", "TRUNCATE"));
+        if (tokens.isAt("in", "access", "share")) {
+            privileges = List.of("SELECT");
+        } else if (tokens.isAt("in", "row", "exclusive")) {
+            privileges.add("INSERT");
+        }
         if (tokens.accept("in")) {
             do {
                 tokens.expectAny("access", "row", "share", "update", "exclusive");
             } while (!tokens.accept("mode"));
         }
         tokens.accept("nowait");
-        return new DdlStatement.Maintenance("LOCK TABLE", tables);
+        return new DdlStatement.Maintenance("LOCK TABLE", tables, List.copyOf(privileges));
     }
 }

@@ -92,15 +92,21 @@ final class CreateParser {
         }
         tokens.expect(")");
         tokens.rejectAny("CREATE TABLE ... ", "inherits", "partition");
-        tokens.accept("using", "heap");
-        tokens.accept("without", "oids");
-        elements.skipStorageClauses();
+        skipTableOptions();
         return new DdlStatement.CreateTable(name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+    }
+
+    private void skipTableOptions() {
+        if (!tokens.accept("using", "heap")) {
+            tokens.rejectAny("CREATE TABLE ... ", "using");
+        }
+        tokens.accept("without", "oids");
+        new TableElementParser(parser).skipStorageClauses();
     }
 
     private DdlStatement parseCreateTableAs(QualifiedName name, boolean ifNotExists) {
         List<String> columnNames = tokens.parseOptionalIdentifierList();
-        new TableElementParser(parser).skipStorageClauses();
+        skipTableOptions();
         tokens.expect("as");
         Query query = parser.queries.parseQuery();
         boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");

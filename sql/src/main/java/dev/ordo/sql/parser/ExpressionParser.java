@@ -164,6 +164,7 @@ final class ExpressionParser {
                     case "operator" -> tokens.peek(1).is("(") ? OTHER_OPERATOR : NOT_AN_OPERATOR;
                     case "at" -> tokens.peek(1).is("time") ? AT_TIME_ZONE : NOT_AN_OPERATOR;
                     case "collate" -> COLLATE;
+                    case "similar" -> tokens.peek(1).is("to") ? PATTERN : NOT_AN_OPERATOR;
                     case "overlaps" -> OVERLAPS;
                     default -> isPatternKeyword(token) ? PATTERN : NOT_AN_OPERATOR;
                 };

@@ -60,15 +60,21 @@ final class FromParser {
         }
         tokens.expect("join");
         if (isCross || isNatural) {
-            return new FromItem.Join(type, left, parsePrimary(), null, List.of(), isNatural);
+            return new FromItem.Join(type, left, parsePrimary(), null, List.of(), null, isNatural);
         }
         FromItem right = parseJoins();
         if (tokens.accept("using")) {
             return new FromItem.Join(
-                    type, left, right, null, tokens.parseParenthesizedList(tokens::expectIdentifier), false);
+                    type,
+                    left,
+                    right,
+                    null,
+                    tokens.parseParenthesizedList(tokens::expectIdentifier),
+                    tokens.accept("as") ? tokens.expectIdentifier() : null,
+                    false);
         }
         tokens.expect("on");
-        return new FromItem.Join(type, left, right, parser.expressions.parseExpression(), List.of(), false);
+        return new FromItem.Join(type, left, right, parser.expressions.parseExpression(), List.of(), null, false);
     }
 
     private FromItem parsePrimary() {

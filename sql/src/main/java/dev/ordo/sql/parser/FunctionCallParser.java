@@ -55,6 +55,10 @@ final class FunctionCallParser {
             case "current_date", "current_user", "current_role", "session_user", "user", "current_catalog" ->
                 createCall(keyword, position, List.of());
             case "current_schema" -> tokens.isAt("(") ? null : createCall(keyword, position, List.of());
+            case "collation" -> {
+                tokens.rejectAny("COLLATION ", "for");
+                yield null;
+            }
             case "current_timestamp" -> parseCurrentTime(keyword, "timestamptz", position);
             case "current_time" -> parseCurrentTime(keyword, "timetz", position);
             case "localtimestamp" -> parseCurrentTime(keyword, "timestamp", position);
@@ -106,6 +110,12 @@ final class FunctionCallParser {
         if (isOverlay) {
             tokens.expect("placing");
             arguments.add(expressions.parseExpression());
+        }
+        if (!isOverlay && tokens.accept("similar")) {
+            arguments.add(expressions.parseExpression());
+            tokens.expect("escape");
+            arguments.add(expressions.parseExpression());
+            return List.copyOf(arguments);
         }
         Expression start = tokens.accept("from") ? expressions.parseExpression() : null;
         Expression length = tokens.accept("for") ? expressions.parseExpression() : null;

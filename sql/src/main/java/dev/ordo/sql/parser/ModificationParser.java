@@ -36,8 +36,10 @@ final class ModificationParser {
         tokens.expect("into");
         QualifiedName table = tokens.expectQualifiedName();
         String alias = tokens.accept("as") ? tokens.expectIdentifier() : null;
-        List<String> columns =
-                parser.queries.isAtParenthesizedQuery() ? List.of() : tokens.parseOptionalIdentifierList();
+        List<DmlStatement.InsertTarget> columns = parser.queries.isAtParenthesizedQuery() || !tokens.isAt("(")
+                ? List.of()
+                : tokens.parseParenthesizedList(
+                        () -> new DmlStatement.InsertTarget(tokens.expectIdentifier(), parseSubscripts()));
         Overriding overriding = Overriding.NONE;
         if (tokens.accept("overriding")) {
             overriding = tokens.expectAny("system", "user").equals("system")
@@ -56,7 +58,13 @@ final class ModificationParser {
         Expression targetPredicate = null;
         String constraintName = null;
         if (tokens.isAt("(")) {
-            targets = tokens.parseParenthesizedList(parser.expressions::parseExpression);
+            targets = tokens.parseParenthesizedList(() -> {
+                Expression target = parser.expressions.parseExpression();
+                if (tokens.peek().isIdentifier()) {
+                    throw tokens.createUnsupportedError("an operator class in ON CONFLICT");
+                }
+                return target;
+            });
             targetPredicate = parser.queries.parseWhere();
         } else if (tokens.accept("on", "constraint")) {
             constraintName = tokens.expectIdentifier();
@@ -102,22 +110,26 @@ final class ModificationParser {
                 assignments.addAll(parseMultipleAssignment());
             } else {
                 String column = tokens.expectIdentifier();
-                List<Expression> subscripts = new ArrayList<>();
-                while (tokens.accept("[")) {
-                    if (!tokens.isAt(":")) {
-                        subscripts.add(parser.expressions.parseExpression());
-                    }
-                    if (tokens.isAt(":")) {
-                        throw tokens.createUnsupportedError("assignment to an array slice");
-                    }
-                    tokens.expect("]");
-                }
+                List<Expression> subscripts = parseSubscripts();
                 tokens.expect("=");
-                assignments.add(
-                        new Assignment(List.of(column), List.copyOf(subscripts), parser.expressions.parseExpression()));
+                assignments.add(new Assignment(List.of(column), subscripts, parser.expressions.parseExpression()));
             }
         } while (tokens.accept(","));
         return List.copyOf(assignments);
+    }
+
+    private List<Expression> parseSubscripts() {
+        List<Expression> subscripts = new ArrayList<>();
+        while (tokens.accept("[")) {
+            if (!tokens.isAt(":")) {
+                subscripts.add(parser.expressions.parseExpression());
+            }
+            if (tokens.isAt(":")) {
+                throw tokens.createUnsupportedError("assignment to an array slice");
+            }
+            tokens.expect("]");
+        }
+        return List.copyOf(subscripts);
     }
 
     private List<Assignment> parseMultipleAssignment() {
@@ -129,6 +141,11 @@ final class ModificationParser {
         }
         if (!(value instanceof Expression.Row(List<Expression> fields))) {
             throw tokens.createUnsupportedError("a multiple-column assignment from anything but a subquery or a row");
+        }
+        if (fields.stream().anyMatch(Expression.Star.class::isInstance)) {
+            // The number of values is known only when the star is bound.
+            return List.of(new Assignment(
+                    columns, new Expression.ScalarSubquery(Query.of(new Query.Values(List.of(fields))))));
         }
         if (fields.size() != columns.size()) {
             throw tokens.createSyntaxError("number of columns does not match number of values");

@@ -73,11 +73,19 @@ final class ObjectCommandParser {
         if (tokens.acceptAny("user", "group")) {
             return Kind.ROLE;
         }
-        if (tokens.accept("routine")) {
-            return Kind.FUNCTION;
-        }
+
         String keyword = tokens.expectAny(
-                "table", "index", "view", "sequence", "schema", "type", "function", "procedure", "role", "extension");
+                "table",
+                "index",
+                "view",
+                "sequence",
+                "schema",
+                "type",
+                "function",
+                "procedure",
+                "routine",
+                "role",
+                "extension");
         return Kind.valueOf(keyword.toUpperCase(Locale.ROOT));
     }
 
@@ -85,7 +93,7 @@ final class ObjectCommandParser {
         return switch (kind) {
             case ROLE -> new ObjectName(kind, QualifiedName.of(AccessControlParser.parseRoleName(tokens)));
             case SCHEMA, DATABASE, EXTENSION -> new ObjectName(kind, QualifiedName.of(tokens.expectIdentifier()));
-            case FUNCTION, PROCEDURE ->
+            case FUNCTION, PROCEDURE, ROUTINE ->
                 new ObjectName(kind, tokens.expectQualifiedName(), null, tokens.isAt("(") ? parseInputTypes() : null);
             case COLUMN -> parseColumnName();
             case CONSTRAINT -> {

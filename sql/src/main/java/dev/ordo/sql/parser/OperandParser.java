@@ -31,7 +31,10 @@ final class OperandParser {
     Expression parseOperand() {
         return switch (tokens.peek().kind()) {
             case INTEGER, DECIMAL -> createNumber(tokens.next().text());
-            case STRING -> new Expression.StringLiteral(tokens.next().text());
+            case STRING -> {
+                SourcePosition position = tokens.getPosition();
+                yield new Expression.StringLiteral(tokens.next().text(), position);
+            }
             case PARAMETER -> parseIndirection(expressions.parseParameter());
             case WORD -> {
                 Expression special = parseKeywordOperand();
@@ -161,6 +164,7 @@ final class OperandParser {
 
     private Expression parseTypedLiteral() {
         TypeName type = parser.types.parseElementType();
+        SourcePosition position = tokens.getPosition();
         String value = tokens.expectString();
         if (type.name().name().equals("interval") && parser.types.isAtIntervalField()) {
             if (tokens.peek(1).is("to") || !value.strip().matches("[+-]?[0-9]+")) {
@@ -169,6 +173,6 @@ final class OperandParser {
             }
             value += " " + tokens.next().text();
         }
-        return new Expression.Cast(new Expression.StringLiteral(value), type);
+        return new Expression.Cast(new Expression.StringLiteral(value, position), type);
     }
 }

@@ -89,6 +89,7 @@ final class QueryParser {
 
     DmlStatement parseDmlStatement() {
         int outerPeakDepth = tokens.enterNesting();
+        tokens.reject("merge");
         WithClause with = parseWith();
         DmlStatement statement =
                 isAtModification() ? new ModificationParser(parser).parseModification(with) : parseQueryAfter(with);
@@ -261,7 +262,19 @@ final class QueryParser {
                 ? tokens.parseParenthesizedList(parser.expressions::parseExpression)
                 : List.of();
         boolean isDistinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
-        boolean hasItems = !tokens.isAtStatementEnd() && !tokens.isAtAny("from", "where", ")", "union", "limit");
+        boolean hasItems = !tokens.isAtStatementEnd()
+                && !tokens.isAtAny(
+                        "from",
+                        "where",
+                        ")",
+                        "union",
+                        "intersect",
+                        "except",
+                        "into",
+                        "group",
+                        "having",
+                        "order",
+                        "limit");
         List<SelectItem> items = hasItems || isDistinct ? parseSelectItems() : List.of();
         tokens.rejectAny("SELECT ", "into");
         List<FromItem> from = tokens.accept("from") ? new FromParser(parser).parseFromList() : List.of();

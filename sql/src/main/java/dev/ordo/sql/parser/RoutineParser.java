@@ -45,6 +45,26 @@ final class RoutineParser {
             returnType = parseType();
         }
         while (!tokens.isAtStatementEnd()) {
+            if (isProcedure
+                    && tokens.isAtAny(
+                            "strict",
+                            "called",
+                            "returns",
+                            "immutable",
+                            "stable",
+                            "volatile",
+                            "leakproof",
+                            "cost",
+                            "rows",
+                            "parallel")) {
+                throw new SqlException(
+                        SqlState.INVALID_FUNCTION_DEFINITION,
+                        "invalid attribute in procedure definition: "
+                                + tokens.peek().text());
+            }
+            if (body != null && tokens.isAtAny("as", "return", "begin")) {
+                throw new SqlException(SqlState.INVALID_FUNCTION_DEFINITION, "duplicate function body specified");
+            }
             parseOption();
         }
         if (language == null || body == null) {

@@ -23,6 +23,8 @@ final class SequenceOptionParser {
     }
 
     SequenceOption parseOption() {
+        tokens.reject("set", "logged");
+        tokens.reject("set", "unlogged");
         if (tokens.accept("no")) {
             return switch (tokens.expectAny("minvalue", "maxvalue", "cycle")) {
                 case "minvalue" -> new SequenceOption.MinValue(null);

@@ -55,6 +55,8 @@ final class TableElementParser {
                 identity = parseIdentity();
             } else if (tokens.isAtAny("primary", "unique", "check", "references") || constraintName != null) {
                 constraints.add(parseConstraint(constraintName, name));
+            } else if (identity != null && notNull != null && !notNull) {
+                throw tokens.createSyntaxError("identity column \"" + name + "\" cannot be declared NULL");
             } else {
                 return new ColumnDefinition(name, type, notNull != null && notNull, defaultValue, generation, identity);
             }

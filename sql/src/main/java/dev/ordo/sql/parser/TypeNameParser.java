@@ -76,6 +76,7 @@ final class TypeNameParser {
             case "dec", "decimal" -> "numeric";
             case "double" -> tokens.accept("precision") ? "float8" : "double";
             case "float" -> parseFloatPrecision();
+            case "bit" -> tokens.accept("varying") ? "varbit" : "bit";
             case "char", "character", "nchar" -> tokens.accept("varying") ? "varchar" : "bpchar";
             default -> name.name();
         };

@@ -49,6 +49,9 @@ final class Binder {
     /** The slots that hold common tables, which do not vary between the rows of their query. */
     final BitSet commonTableSlots = new BitSet();
 
+    /** The slots that hold the working tables of recursive queries. */
+    final BitSet workingTableSlots = new BitSet();
+
     final List<Subquery> subqueries = new ArrayList<>();
     final Map<Scalar, SemiJoin> semiJoins = new HashMap<>();
     final Set<View.Dependency> dependencies = new LinkedHashSet<>();

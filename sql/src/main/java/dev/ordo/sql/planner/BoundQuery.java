@@ -28,6 +28,11 @@ record BoundQuery(Source source, List<NamedValue> columns) {
 
     /** Returns the query with every column in a slot of its source, and so computed once for each row. */
     BoundQuery project(Binder binder) {
+        return project(binder, true);
+    }
+
+    /** @param isReferenced false to compute a column only if it is volatile or {@link Binder#readColumn} reads it */
+    BoundQuery project(Binder binder, boolean isReferenced) {
         List<Scalar> values = new ArrayList<>();
         List<Scalar.Slot> slots = new ArrayList<>();
         List<Scalar> expressions = new ArrayList<>();
@@ -37,6 +42,7 @@ record BoundQuery(Source source, List<NamedValue> columns) {
                 values.add(value);
             } else {
                 slots.add(binder.createSlot(value.getType(), column.name()));
+                binder.referencedSlots.set(slots.getLast().getIndex(), isReferenced || value.isVolatile());
                 expressions.add(value);
                 values.add(slots.getLast());
             }

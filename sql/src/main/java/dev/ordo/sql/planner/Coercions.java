@@ -1,6 +1,10 @@
 package dev.ordo.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourcePosition;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -15,6 +19,8 @@ import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.DateTimeParser;
+import dev.ordo.sql.type.IntervalParser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -22,8 +28,11 @@ import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +51,23 @@ final class Coercions {
 
     private final Binder binder;
     private final WorkBudget foldingBudget = new WorkBudget(MAX_FOLDING_WORK);
+    private final IdentityHashMap<Scalar, SourcePosition> literalPositions = new IdentityHashMap<>();
+
+    /** The type of each date or time literal in the statement's text, by its source offset. */
+    final Map<Integer, SqlType> dateTimeLiterals = new TreeMap<>();
+
     private long discardedBytes;
 
     Coercions(Binder binder) {
         this.binder = binder;
+    }
+
+    Scalar createLiteral(Expression.StringLiteral literal) {
+        Scalar constant = new Scalar.Constant(Types.UNKNOWN, literal.value());
+        if (binder.isInStatementText() && literal.position().offset() >= 0) {
+            literalPositions.put(constant, literal.position());
+        }
+        return constant;
     }
 
     /** Casts value to target, or raises 42846. */
@@ -67,6 +89,12 @@ final class Coercions {
         }
         Cast cast = Casts.resolve(source, target, context);
         if (value instanceof Scalar.Constant constant) {
+            SourcePosition position = literalPositions.get(constant);
+            if (position != null
+                    && (isDateTime(target)
+                            || mayDependOnStyles(target, (String) requireNonNull(constant.getValue())))) {
+                dateTimeLiterals.put(position.offset(), target.withoutModifier());
+            }
             Scalar folded = foldCast(constant, target, cast);
             if (folded != null) {
                 return folded;
@@ -84,6 +112,17 @@ final class Coercions {
         }
         binder.isImmutable &= Casts.isImmutable(source, target);
         return evaluateOnce(Construct.createCast(value, target, cast));
+    }
+
+    /** Returns whether the value of the literal text can depend on DateStyle or IntervalStyle. */
+    private static boolean mayDependOnStyles(SqlType type, String text) {
+        return (type.isArray() ? type.elementType() : type).kind() == TypeKind.INTERVAL
+                ? IntervalParser.mayDependOnStyle(text)
+                : isDateTime(type) && DateTimeParser.mayDependOnDateOrder(text);
+    }
+
+    private static boolean isDateTime(SqlType type) {
+        return (type.isArray() ? type.elementType() : type).category() == 'D';
     }
 
     /** Casts value to rowType, the row type of a relation, or raises 42846. */
@@ -144,6 +183,9 @@ final class Coercions {
             long oid = new ObjectNames(binder.catalog, binder.searchPath).resolveOid(target, (String) value);
             binder.addDependency((int) oid, 0);
             return new Scalar.Constant(target, oid);
+        }
+        if (isLiteral && binder.isInStatementText() && mayDependOnStyles(target, (String) value)) {
+            return null;
         }
         if (!isLiteral && !Casts.isImmutable(constant.getType(), target)) {
             return null;
@@ -310,7 +352,7 @@ final class Coercions {
     /** Casts arguments to the parameter types of function, and records that the statement calls it. */
     List<Scalar> coerceArguments(ResolvedFunction function, List<Scalar> arguments) {
         Volatility volatility = function.definition().volatility();
-        binder.isImmutable &= volatility == Volatility.IMMUTABLE;
+        binder.isImmutable &= volatility == Volatility.IMMUTABLE || isImmutableConcatenation(function);
         binder.volatileCount += volatility == Volatility.VOLATILE ? 1 : 0;
         List<Scalar> coerced = new ArrayList<>();
         for (Scalar argument : arguments) {
@@ -321,6 +363,15 @@ final class Coercions {
                             : coerce(argument, type, CastContext.IMPLICIT));
         }
         return coerced;
+    }
+
+    /** The concatenation of text with another type is only as volatile as the output of that type. */
+    private static boolean isImmutableConcatenation(ResolvedFunction function) {
+        return function.definition().name().equals("||")
+                && function.argumentTypes().stream().allMatch(type -> switch (type.kind()) {
+                    case TEXT, PADDED_TEXT, INTEGER, NUMERIC, FLOAT, BOOLEAN, UUID, JSON, JSONB -> true;
+                    default -> false;
+                });
     }
 
     /** Resolves a binary operator, without folding it. */

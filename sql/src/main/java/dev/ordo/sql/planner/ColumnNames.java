@@ -17,6 +17,8 @@ final class ColumnNames {
         return switch (expression) {
             case Expression.Cast cast -> cast.type().name().name();
             case Expression.Case _ -> "case";
+            case Expression.Subscript subscript -> deriveName(subscript.operand());
+            case Expression.Slice slice -> deriveName(slice.operand());
             default -> "?column?";
         };
     }
@@ -25,6 +27,7 @@ final class ColumnNames {
     private static @Nullable String findStrongName(Expression expression) {
         return switch (expression) {
             case Expression.ColumnReference reference -> reference.name();
+            case Expression.Star star -> star.table();
             case Expression.FunctionCall call -> call.name().name();
             case Expression.FieldSelection selection -> selection.field();
             case Expression.Cast cast -> findStrongName(cast.operand());

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import com.google.common.collect.Sets;
+import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.ast.WithClause.CommonTableExpression;
@@ -26,8 +28,8 @@ final class CommonTableBinder {
     /** A name that WITH defines. */
     @FunctionalInterface
     interface CommonTable {
-        /** Returns the rows for one more item of FROM. */
-        BoundQuery createReference();
+        /** Returns the rows for item. A WITH query that is bound twice passes its items twice. */
+        BoundQuery createReference(FromItem.Relation item);
     }
 
     private final Binder binder;
@@ -42,7 +44,7 @@ final class CommonTableBinder {
         if (with.isRecursive()) {
             // Each name is visible in all of the clause, where it would otherwise denote a table of that name.
             for (CommonTableExpression expression : with.expressions()) {
-                scope = define(scope, expression.name(), () -> {
+                scope = define(scope, expression.name(), _ -> {
                     throw SqlException.unsupported("a reference to the later WITH query \"" + expression.name() + "\"");
                 });
             }
@@ -82,7 +84,7 @@ final class CommonTableBinder {
         if (isModifying || isRecursive || binder.volatileCount != volatileCount) {
             CommonTable shared = share(expression.name(), query, isModifying);
             if (isModifying && query.columns().isEmpty()) {
-                return () -> {
+                return _ -> {
                     throw Binder.createError(
                             SqlState.FEATURE_NOT_SUPPORTED,
                             "WITH query \"%s\" does not have a RETURNING clause",
@@ -96,7 +98,7 @@ final class CommonTableBinder {
             private @Nullable CommonTable shared;
 
             @Override
-            public BoundQuery createReference() {
+            public BoundQuery createReference(FromItem.Relation item) {
                 if (!isInlined) {
                     isInlined = true;
                     return query;
@@ -104,7 +106,7 @@ final class CommonTableBinder {
                 if (shared == null) {
                     shared = share(expression.name(), bindStatement(expression, definitionScope), false);
                 }
-                return shared.createReference();
+                return shared.createReference(item);
             }
         };
     }
@@ -130,7 +132,7 @@ final class CommonTableBinder {
         binder.commonTableSlots.set(tableSlot);
         tableSlots.set(tableSlot);
         dependencies.or(projected.source().dependencies);
-        return () -> scan(name, tableSlot, projected.columns(), plan.rowCount(), plan.isSingleRow());
+        return _ -> scan(name, tableSlot, projected.columns(), plan.rowCount(), plan.isSingleRow());
     }
 
     private BoundQuery scan(
@@ -152,7 +154,7 @@ final class CommonTableBinder {
 
     private BoundQuery bindRecursive(CommonTableExpression expression, Scope definitionScope) {
         String name = expression.name();
-        Scope nonRecursiveScope = define(definitionScope, name, () -> {
+        Scope nonRecursiveScope = define(definitionScope, name, _ -> {
             throw Binder.createError(
                     SqlState.INVALID_RECURSION,
                     "recursive query \"%s\" does not have the form non-recursive-term UNION [ALL] recursive-term",
@@ -161,15 +163,30 @@ final class CommonTableBinder {
         if (!(expression.statement() instanceof Query query
                 && query.body() instanceof Query.SetOperation union
                 && union.operator() == Query.SetOperator.UNION
-                && query.equals(Query.of(union)))) {
+                && query.equals(new Query(query.with(), union, List.of(), null, null, List.of())))) {
             return bindStatement(expression, nonRecursiveScope);
         }
+        if (query.with() == null) {
+            return bindTerms(expression, union, nonRecursiveScope);
+        }
+        CommonTableBinder nested = new CommonTableBinder(binder, query.with(), nonRecursiveScope, false);
+        boolean isHidden = query.with().expressions().stream()
+                .anyMatch(other -> other.name().equals(name));
+        return nested.attachTo(
+                isHidden
+                        ? nameColumns(expression, binder.queries.bindQuery(Query.of(union), nested.scope))
+                        : bindTerms(expression, union, nested.scope));
+    }
+
+    private BoundQuery bindTerms(CommonTableExpression expression, Query.SetOperation union, Scope nonRecursiveScope) {
+        String name = expression.name();
         BoundQuery initial = nameColumns(expression, binder.queries.bindQuery(union.left(), nonRecursiveScope));
         int workingTableSlot = binder.allocateSlots(1);
-        List<BoundQuery> references = new ArrayList<>();
-        BoundQuery step = binder.queries.bindQuery(union.right(), define(definitionScope, name, () -> {
-            references.add(scan(name, workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false));
-            return references.getLast();
+        binder.workingTableSlots.set(workingTableSlot);
+        Set<FromItem.Relation> references = Sets.newIdentityHashSet();
+        BoundQuery step = binder.queries.bindQuery(union.right(), define(nonRecursiveScope, name, item -> {
+            references.add(item);
+            return scan(name, workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false);
         }));
         if (references.isEmpty()) {
             return binder.queries.combine(union, initial, step);

@@ -4,6 +4,7 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SelectItem;
 import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.SourcePosition;
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -23,7 +24,6 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Binds the expressions of one clause. */
 final class ExpressionBinder {
     private static final int MAX_EXPRESSION_SIZE = 1_000_000;
-
-    private static final Set<String> SYSTEM_COLUMN_NAMES = Set.of("ctid", "xmin", "xmax", "cmin", "cmax", "tableoid");
 
     final Binder binder;
     final Scope scope;
@@ -112,7 +110,7 @@ final class ExpressionBinder {
                 binder.coercions.chargeLiteral(literal.text(), value);
                 yield new Scalar.Constant(Types.NUMERIC, value);
             }
-            case Expression.StringLiteral literal -> new Scalar.Constant(Types.UNKNOWN, literal.value());
+            case Expression.StringLiteral literal -> coercions.createLiteral(literal);
             case Expression.Parameter parameter -> bindParameter(parameter.number());
             case Expression.ColumnReference reference -> bindColumn(reference);
             case Expression.Star star -> bindStarValue(star);
@@ -209,7 +207,7 @@ final class ExpressionBinder {
         if (tableName != null && relation == null) {
             throw createMissingRelation(tableName, reference.position());
         }
-        if (SYSTEM_COLUMN_NAMES.contains(reference.name()) && !scope.variables.isEmpty()) {
+        if (Column.SYSTEM_NAMES.contains(reference.name()) && !scope.variables.isEmpty()) {
             throw SqlException.unsupported("the system column " + reference.name());
         }
         String name = tableName == null ? '"' + reference.name() + '"' : tableName + "." + reference.name();
@@ -251,7 +249,8 @@ final class ExpressionBinder {
         if (relation.isScalar()) {
             return relation.columns().getFirst().value();
         }
-        Scalar row = createRow(relation.columns());
+        // Column aliases do not rename the fields of a table's row type.
+        Scalar row = createRow(relation.table() != null ? relation.table().columns : relation.columns());
         if (!relation.isNullable()) {
             return toRecordValue(row);
         }
@@ -276,8 +275,7 @@ final class ExpressionBinder {
 
     private Scalar bindRow(Expression.Row row) {
         List<NamedValue> fields = new ArrayList<>();
-        for (NamedValue field : bindItems(
-                row.fields().stream().map(field -> new SelectItem(field, null)).toList())) {
+        for (NamedValue field : bindExpanded(row.fields())) {
             fields.add(field.withName("f" + (fields.size() + 1)));
         }
         return createRow(fields);
@@ -287,6 +285,11 @@ final class ExpressionBinder {
     static boolean isExpanded(Expression expression) {
         return expression instanceof Expression.Star
                 || (expression instanceof Expression.FieldSelection selection && selection.field() == null);
+    }
+
+    /** Binds a list of values, in which a star stands for its columns. */
+    List<NamedValue> bindExpanded(List<Expression> values) {
+        return bindItems(values.stream().map(value -> new SelectItem(value, "")).toList());
     }
 
     /** Binds a SELECT or RETURNING list. */
@@ -420,27 +423,58 @@ final class ExpressionBinder {
             return new Call(substring, coercions.coerceArguments(substring, arguments));
         }
         if (operand.getType().kind() == TypeKind.JSONB) {
-            Scalar step = coercions.coerce(bindTyped(subscript.index()), Types.TEXT, CastContext.ASSIGNMENT);
+            Scalar step = coercions.coerce(bindJsonbSubscript(subscript.index()), Types.TEXT, CastContext.ASSIGNMENT);
             return coercions.createOperator(
                     "#>", operand, coercions.createArray(Types.TEXT.arrayType(), List.of(step)));
+        }
+        if (subscript.operand() instanceof Expression.Subscript
+                && !operand.getType().isArray()) {
+            throw SqlException.unsupported("a multidimensional array");
         }
         return Construct.createSubscript(requireArray(operand), bindIndex(subscript.index(), 0));
     }
 
     /** Returns a copy of container, an array or a jsonb value, in which the member at subscripts is value. */
-    Scalar bindSubscriptAssignment(Scalar container, List<Expression> subscripts, Expression value) {
+    Scalar bindSubscriptAssignment(Scalar container, List<Expression> subscripts, Scalar value) {
         boolean isJsonb = container.getType().kind() == TypeKind.JSONB;
-        SqlType memberType =
-                isJsonb ? Types.JSONB : requireArray(container).getType().elementType();
-        List<Scalar> arguments = new ArrayList<>(
-                List.of(container, coercions.assign(bind(value), memberType, "the subscripted member")));
+        SqlType memberType = getMemberType(container.getType());
+        List<Scalar> arguments =
+                new ArrayList<>(List.of(container, coercions.assign(value, memberType, "the subscripted member")));
         for (Expression subscript : subscripts) {
-            arguments.add(isJsonb ? bindTyped(subscript) : bindIndex(subscript, 0));
+            arguments.add(isJsonb ? bindJsonbSubscript(subscript) : bindIndex(subscript, 0));
         }
         return new Call(
                 SubscriptAssignments.resolve(
                         arguments.stream().map(Scalar::getType).toList()),
                 arguments);
+    }
+
+    private Scalar bindJsonbSubscript(Expression subscript) {
+        Scalar value = bindTyped(subscript);
+        if (value.getType().kind() != TypeKind.INTEGER && value.getType().category() != 'S') {
+            throw Binder.createError(
+                    SqlState.DATATYPE_MISMATCH,
+                    "jsonb subscript must be integer or text, not %s",
+                    value.getType().displayName());
+        }
+        return value;
+    }
+
+    /** Returns the type that a subscript selects from a value of containerType. */
+    static SqlType getMemberType(SqlType containerType) {
+        return containerType.kind() == TypeKind.JSONB
+                ? Types.JSONB
+                : requireArray(new Scalar.Constant(containerType, null))
+                        .getType()
+                        .elementType();
+    }
+
+    /** Refuses a set-returning call in operands, which constructName evaluates conditionally. */
+    void checkNoSetCalls(List<Scalar> operands, String constructName) {
+        if (scope.block != null && scope.block.readsSetCall(operands)) {
+            throw Binder.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in %s", constructName);
+        }
     }
 
     private static Scalar requireArray(Scalar value) {
@@ -480,6 +514,7 @@ final class ExpressionBinder {
             branches.add(coerced.get(i + 1));
         }
         branches.add(coerced.getFirst());
+        checkNoSetCalls(branches, "CASE");
         return Construct.createCase(type, branches);
     }
 }

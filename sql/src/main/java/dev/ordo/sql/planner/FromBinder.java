@@ -8,6 +8,7 @@ import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.SystemRelation;
@@ -20,7 +21,9 @@ import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.ProjectSet;
+import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Scope.RangeVariable;
 import dev.ordo.sql.type.SqlType;
@@ -92,7 +95,7 @@ final class FromBinder {
         CommonTableBinder.CommonTable commonTable =
                 name.schema() == null ? outerScope.findCommonTable(name.name()) : null;
         if (commonTable != null) {
-            return bindDerived(commonTable.createReference(), name.name(), null, item.alias());
+            return bindDerived(commonTable.createReference(item), name.name(), null, item.alias());
         }
         for (SiteObjects.Relation relation : binder.environment.getSiteObjects().relations()) {
             if (relation.name().equals(name.name())
@@ -188,7 +191,7 @@ final class FromBinder {
 
     private BoundFrom bindDerived(
             BoundQuery query, String name, @Nullable String schemaName, FromItem.@Nullable Alias alias) {
-        BoundQuery projected = query.project(binder);
+        BoundQuery projected = query.project(binder, false);
         return new BoundFrom(
                 projected.source(),
                 new RangeVariable(
@@ -235,9 +238,12 @@ final class FromBinder {
         }
         Scalar.Slot ordinality = binder.createSlot(Types.INT8, "ordinality");
         Source source = SelectBlock.expandSets(binder, Source.Planned.SINGLE_ROW, setCalls, ordinality.getIndex());
-        String columnName = functionName.contains("_array_elements")
-                ? "value"
-                : alias != null && calls.size() == 1 ? alias.name() : functionName;
+        Routine routine = findRoutine(values.getFirst(), setCalls);
+        String outputName = routine != null && routine.getOutputParameters().size() == 1
+                ? routine.getOutputParameters().getFirst().name()
+                : functionName.contains("_array_elements") ? "value" : null;
+        String columnName =
+                outputName != null ? outputName : alias != null && calls.size() == 1 ? alias.name() : functionName;
         BoundQuery results = new BoundQuery(
                         source,
                         values.stream()
@@ -250,6 +256,18 @@ final class FromBinder {
                     result.value().getType().kind() == TypeKind.RECORD
                             ? ExpressionBinder.expandRecord(result.value())
                             : List.of(result));
+        }
+        if (routine != null && binder.catalog.findObject(routine.returnRelationOid()) instanceof Relation rowType) {
+            // A view depends on the columns of the row type that it reads.
+            for (int i = 0; i < columns.size(); i++) {
+                columns.set(
+                        i,
+                        new NamedValue(
+                                columns.get(i).name(),
+                                columns.get(i).value(),
+                                rowType.oid(),
+                                rowType.columns().get(i).id()));
+            }
         }
         boolean isScalar =
                 values.size() == 1 && values.getFirst().getType().kind() != TypeKind.RECORD && !item.withOrdinality();
@@ -266,6 +284,14 @@ final class FromBinder {
                         renameColumns(query.columns(), alias),
                         null,
                         isScalar));
+    }
+
+    /** Returns the user-defined function that computes value, or null. */
+    private static @Nullable Routine findRoutine(Scalar value, List<ProjectSet.SetCall> setCalls) {
+        ResolvedFunction function = !setCalls.isEmpty()
+                ? setCalls.getFirst().function()
+                : value instanceof Call call ? call.getFunction() : null;
+        return function != null && function.body() instanceof RoutineBody body ? body.routine() : null;
     }
 
     /** Returns the value of call for one row, and adds call to setCalls if it returns a set. */
@@ -314,6 +340,11 @@ final class FromBinder {
 
     /** Returns side as the side of an outer join that is extended with nulls. */
     private BoundFrom makeNullable(BoundFrom side) {
+        if (side.source.dependencies.intersects(binder.workingTableSlots)) {
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    "a recursive reference must not appear on the nullable side of an outer join");
+        }
         boolean needsMarker = side.variables.stream()
                 .anyMatch(variable -> variable.table() == null && !variable.isNullable() && !variable.isScalar());
         Scalar.Slot marker = needsMarker ? new Scalar.Slot(Types.BOOL, binder.allocateSlots(1), "present") : null;
@@ -363,6 +394,11 @@ final class FromBinder {
             case LEFT, FULL -> new Source.OuterJoin(left.source, right.source, conditions, type == JoinType.FULL);
             case RIGHT -> new Source.OuterJoin(right.source, left.source, conditions, false);
         };
+        if (join.usingAlias() != null) {
+            variables = combineVariables(
+                    new BoundFrom(source, variables, columns),
+                    new BoundFrom(source, new RangeVariable(join.usingAlias(), mergedColumns)));
+        }
         return new BoundFrom(source, variables, Source.concatenate(mergedColumns, columns));
     }
 

@@ -122,6 +122,9 @@ final class FunctionBinder {
         int argumentCount = call.arguments().size();
         if (argumentCount > 0 && (name.equals("coalesce") || name.equals("greatest") || name.equals("least"))) {
             List<Scalar> values = expressions.bindAll(call.arguments());
+            if (name.equals("coalesce")) {
+                expressions.checkNoSetCalls(values, "COALESCE");
+            }
             SqlType type = Coercions.findCommonType(values, name.toUpperCase(Locale.ROOT));
             return name.equals("coalesce")
                     ? Construct.createCoalesce(type, coercions.coerceAll(values, type))
@@ -143,9 +146,17 @@ final class FunctionBinder {
                         && binder.environment.getFunctions().getOverloads(name).isEmpty()
                 ? Types.findByName(name)
                 : null;
-        return castType == null
-                ? null
-                : coercions.coerce(expressions.bind(call.arguments().getFirst()), castType, CastContext.EXPLICIT);
+        if (castType == null) {
+            return null;
+        }
+        Scalar argument = expressions.bind(call.arguments().getFirst());
+        int fieldIndex = argument.getType().fields().stream()
+                .map(SqlType.Field::name)
+                .toList()
+                .indexOf(name);
+        return fieldIndex >= 0
+                ? Construct.createFieldSelection(argument, fieldIndex)
+                : coercions.coerce(argument, castType, CastContext.EXPLICIT);
     }
 
     private Scalar bindAggregate() {
@@ -156,6 +167,9 @@ final class FunctionBinder {
         // An aggregate belongs to the innermost query whose columns it reads.
         BitSet slots = Source.collectSlots(aggregate.getExpressions());
         for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
+            if (scope.block != null && scope.block.aggregates.stream().anyMatch(other -> slots.get(other.slot()))) {
+                throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+            }
             if (Source.collectSlots(NamedValue.getValues(scope.columns)).intersects(slots)) {
                 if (scope.block != null && scope.block.position.allowsAggregates()) {
                     return scope.block.addAggregate(aggregate);

@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.NestedLoop;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Subquery;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +35,54 @@ final class JoinPlanner {
         this.join = join;
         this.request = request;
         List<Scalar> expressions = Source.concatenate(join.conditions, request.filters());
+        if (join.inputs.size() > 1) {
+            for (Scalar expression : List.copyOf(expressions)) {
+                expressions.addAll(deriveRestrictions(expression));
+            }
+        }
         expressions.sort(Comparator.comparing(JoinPlanner::hasSubquery));
         for (Scalar expression : expressions) {
             conditions.add(new Condition(
                     expression,
                     expression.isVolatile() ? join.outputs : Source.intersect(expression.getSlots(), join.outputs)));
         }
+    }
+
+    /**
+     * Returns what an OR over several inputs implies: the conjuncts that all of its branches have, and for each input that all
+     * branches restrict, the OR of those restrictions.
+     */
+    private List<Scalar> deriveRestrictions(Scalar condition) {
+        if (!Construct.hasKind(condition, Construct.Kind.OR)
+                || condition.isVolatile()
+                || hasSubquery(condition)
+                || join.inputs.stream()
+                                .filter(input -> SourcePlanner.reads(condition, input.outputs))
+                                .count()
+                        < 2) {
+            return List.of();
+        }
+        binder.chargeSteps(condition.getSize());
+        List<List<Scalar>> branches =
+                condition.getOperands().stream().map(Source::splitConjuncts).toList();
+        List<Scalar> common = new ArrayList<>(branches.getFirst());
+        branches.forEach(branch -> common.retainAll(new HashSet<>(branch)));
+        List<Scalar> restrictions = new ArrayList<>(common);
+        for (Source input : join.inputs) {
+            BitSet otherSlots = Source.subtract(join.outputs, input.outputs);
+            List<List<Scalar>> local = branches.stream()
+                    .map(branch -> branch.stream()
+                            .filter(conjunct -> SourcePlanner.reads(conjunct, input.outputs)
+                                    && !SourcePlanner.reads(conjunct, otherSlots)
+                                    && !common.contains(conjunct))
+                            .toList())
+                    .toList();
+            if (local.stream().noneMatch(List::isEmpty)) {
+                restrictions.add(Construct.createOr(
+                        local.stream().map(Construct::createAnd).toList()));
+            }
+        }
+        return restrictions;
     }
 
     private static boolean hasSubquery(Scalar expression) {

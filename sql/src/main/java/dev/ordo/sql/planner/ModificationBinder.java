@@ -6,6 +6,7 @@ import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Privilege;
@@ -23,6 +24,7 @@ import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,11 +75,15 @@ final class ModificationBinder {
         for (String name : names) {
             Column column = getColumn(table, name);
             if (columns.contains(column)) {
-                throw Binder.createError(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+                throw createRepeatedColumn(name);
             }
             columns.add(column);
         }
         return columns;
+    }
+
+    private static SqlException createRepeatedColumn(String name) {
+        return Binder.createError(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
     }
 
     private static Column getColumn(Table table, String name) {
@@ -91,7 +97,7 @@ final class ModificationBinder {
 
     BoundQuery bindInsert(DmlStatement.Insert insert) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
-        List<Column> columns = insert.columns().isEmpty() ? table.columns() : getColumns(table, insert.columns());
+        List<Column> columns = insert.columns().isEmpty() ? table.columns() : getTargetColumns(insert.columns());
         int tableScanCount = binder.tableScanCount;
         BoundQuery input = insert.source() == null
                 ? new BoundQuery(Source.Planned.SINGLE_ROW, List.of())
@@ -100,13 +106,23 @@ final class ModificationBinder {
         boolean mayReadTarget = binder.tableScanCount != tableScanCount || tableScanCount > 1 || binder.callsRoutine;
         List<Scalar> values = new ArrayList<>();
         for (Column column : table.columns()) {
-            int index = columns.indexOf(column);
-            boolean isIgnored = column.identity() != Column.Identity.NONE
-                    && insert.overriding() == DmlStatement.Overriding.USER_VALUE;
-            values.add(
-                    index >= 0 && index < input.columns().size() && !isIgnored
-                            ? input.columns().get(index).value()
-                            : TableCompiler.bindDefault(binder, table, column));
+            Scalar value = null;
+            for (int index = 0; index < input.columns().size() && !isOverridden(column, insert.overriding()); index++) {
+                if (columns.get(index).id() == column.id()) {
+                    List<Expression> subscripts = insert.columns().isEmpty()
+                            ? List.of()
+                            : insert.columns().get(index).subscripts();
+                    Scalar inputValue = input.columns().get(index).value();
+                    value = subscripts.isEmpty()
+                            ? inputValue
+                            : new ExpressionBinder(binder, outerScope, "INSERT")
+                                    .bindSubscriptAssignment(
+                                            value != null ? value : new Scalar.Constant(column.type(), null),
+                                            subscripts,
+                                            inputValue);
+                }
+            }
+            values.add(value != null ? value : TableCompiler.bindDefault(binder, table, column));
         }
         BoundQuery prepared = prepareInput(input.source(), values, new BitSet(), mayReadTarget);
         int readerCount = binder.getSnapshotReaderCount();
@@ -131,25 +147,48 @@ final class ModificationBinder {
                 returning);
     }
 
+    private static boolean isOverridden(Column column, DmlStatement.Overriding overriding) {
+        return column.identity() != Column.Identity.NONE && overriding == DmlStatement.Overriding.USER_VALUE;
+    }
+
+    /** Returns the column of each target; for one with subscripts, with the type of a member and no default. */
+    private List<Column> getTargetColumns(List<DmlStatement.InsertTarget> targets) {
+        Map<String, Boolean> isPartialByName = new HashMap<>();
+        List<Column> columns = new ArrayList<>();
+        for (DmlStatement.InsertTarget insertTarget : targets) {
+            Column column = getColumn(table, insertTarget.column());
+            boolean isPartial = !insertTarget.subscripts().isEmpty();
+            Boolean wasPartial = isPartialByName.put(column.name(), isPartial);
+            if (wasPartial != null && !(wasPartial && isPartial)) {
+                throw createRepeatedColumn(column.name());
+            }
+            columns.add(
+                    isPartial
+                            ? column.withType(ExpressionBinder.getMemberType(column.type()))
+                                    .withDefault(null, Column.Identity.NONE)
+                            : column);
+        }
+        return columns;
+    }
+
     /** Returns the rows to insert, cast to the types of the leading columns. */
     private BoundQuery bindInsertSource(DmlStatement.Insert insert, Query source, List<Column> columns) {
         if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
-            if (values.rows().size() == 1 && values.rows().getFirst().stream().anyMatch(ExpressionBinder::isExpanded)) {
-                List<SelectItem> items = values.rows().getFirst().stream()
-                        .map(value -> new SelectItem(value, null))
-                        .toList();
-                return assignValues(
-                        insert,
-                        new BoundQuery(
-                                Source.Planned.SINGLE_ROW,
-                                new ExpressionBinder(binder, new Scope(outerScope, List.of(), List.of()), "VALUES")
-                                        .bindItems(items)),
-                        columns);
-            }
-            QueryBinder.checkRowLengths(values);
-            checkValueCount(insert, values.rows().getFirst().size(), columns);
             ExpressionBinder expressions =
                     new ExpressionBinder(binder, new Scope(outerScope, List.of(), List.of()), "VALUES");
+            if (values.rows().stream().flatMap(List::stream).anyMatch(ExpressionBinder::isExpanded)) {
+                List<List<Scalar>> expandedRows = values.rows().stream()
+                        .map(row -> assignValues(
+                                        insert,
+                                        new BoundQuery(Source.Planned.SINGLE_ROW, expressions.bindExpanded(row)),
+                                        columns)
+                                .getValues())
+                        .toList();
+                QueryBinder.checkRowLengths(expandedRows);
+                return binder.queries.scanValues(expandedRows);
+            }
+            QueryBinder.checkRowLengths(values.rows());
+            checkValueCount(insert, values.rows().getFirst().size(), columns);
             List<List<Scalar>> boundRows = new ArrayList<>();
             for (List<Expression> row : values.rows()) {
                 boundRows.add(IntStream.range(0, row.size())
@@ -185,6 +224,9 @@ final class ModificationBinder {
 
     private Scalar bindValue(
             ExpressionBinder expressions, Expression value, Column column, DmlStatement.Overriding overriding) {
+        if (value instanceof Expression.Default && isOverridden(column, overriding)) {
+            return new Scalar.Constant(column.type(), null);
+        }
         return value instanceof Expression.Default
                 ? TableCompiler.bindDefault(binder, table, column)
                 : assignValue(expressions.bind(value), column, overriding);
@@ -213,6 +255,11 @@ final class ModificationBinder {
         }
         binder.access.checkPrivilege(table, Privilege.UPDATE);
         binder.access.checkPrivilege(table, Privilege.SELECT);
+        if (rows.alias.equals("excluded")
+                && SyntaxTrees.findAll(clause.assignments(), Expression.ColumnReference.class).stream()
+                        .anyMatch(reference -> rows.alias.equals(reference.table()))) {
+            throw new SqlException(SqlState.AMBIGUOUS_ALIAS, "table reference \"excluded\" is ambiguous");
+        }
         int firstExcludedSlot = binder.allocateSlots(table.columns().size());
         List<NamedValue> excluded = NamedValue.createColumns(table, "excluded", firstExcludedSlot);
         Scope scope = new Scope(
@@ -316,7 +363,15 @@ final class ModificationBinder {
     private FromBinder.BoundFrom joinTarget(List<FromItem> items) {
         // A join can produce a row of the target several times.
         binder.needsSnapshot |= !items.isEmpty();
-        return new FromBinder(binder, outerScope).bindItems(targetFrom, items);
+        FromBinder.BoundFrom from = new FromBinder(binder, outerScope).bindItems(targetFrom, items);
+        if (from.source() instanceof Source.InnerJoin join
+                && join.inputs.stream().anyMatch(input -> input.dependencies.intersects(rows.outputs))) {
+            throw Binder.createError(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "invalid reference to FROM-clause entry for table \"%s\"",
+                    rows.alias);
+        }
+        return from;
     }
 
     /** Makes the scan of the target produce all columns and the key, and returns their slots. */
@@ -343,7 +398,7 @@ final class ModificationBinder {
                         index,
                         assignValue(
                                 expressions.bindSubscriptAssignment(
-                                        container, assignment.subscripts(), assignment.value()),
+                                        container, assignment.subscripts(), expressions.bind(assignment.value())),
                                 column,
                                 DmlStatement.Overriding.NONE));
                 continue;

@@ -78,14 +78,16 @@ final class QueryBinder {
                             : ExpressionBinder.createOrdering(
                                     body.columns().get(index).value(), key.descending(), key.nullsFirst()));
         }
-        return new ResultClauses(binder, query, expressions.scope).apply(body, order, List.of(), new BitSet());
+        return new ResultClauses(binder, query, expressions.scope)
+                .apply(body, order, List.of(), new BitSet(), List.of());
     }
 
     private BoundQuery bindValues(Query.Values values, Scope scope) {
         ExpressionBinder expressions = new ExpressionBinder(binder, new Scope(scope, List.of(), List.of()), "VALUES");
-        checkRowLengths(values);
-        List<List<Scalar>> rows =
-                values.rows().stream().map(expressions::bindAll).toList();
+        List<List<Scalar>> rows = values.rows().stream()
+                .<List<Scalar>>map(row -> new ArrayList<>(NamedValue.getValues(expressions.bindExpanded(row))))
+                .toList();
+        checkRowLengths(rows);
         for (int i = 0; i < rows.getFirst().size(); i++) {
             int columnIndex = i;
             SqlType type = Coercions.findCommonType(
@@ -96,9 +98,8 @@ final class QueryBinder {
         return scanValues(rows);
     }
 
-    static void checkRowLengths(Query.Values values) {
-        if (values.rows().stream()
-                .anyMatch(row -> row.size() != values.rows().getFirst().size())) {
+    static void checkRowLengths(List<? extends List<?>> rows) {
+        if (rows.stream().anyMatch(row -> row.size() != rows.getFirst().size())) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
         }
     }

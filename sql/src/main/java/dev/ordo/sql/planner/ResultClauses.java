@@ -7,6 +7,7 @@ import dev.ordo.sql.executor.ClaimRows;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.type.Types;
@@ -74,8 +75,16 @@ final class ResultClauses {
         return match;
     }
 
-    /** @param claimedKeySlots the key slots of the tables that are read with SKIP LOCKED */
-    BoundQuery apply(BoundQuery input, List<Ordering> order, List<Scalar> distinctKeys, BitSet claimedKeySlots) {
+    /**
+     * @param claimedKeySlots the key slots of the tables that are read with SKIP LOCKED
+     * @param lateSetCalls the set-returning calls that expand the rows after DISTINCT ON
+     */
+    BoundQuery apply(
+            BoundQuery input,
+            List<Ordering> order,
+            List<Scalar> distinctKeys,
+            BitSet claimedKeySlots,
+            List<ProjectSet.SetCall> lateSetCalls) {
         Source source = input.source();
         // Duplicates are removed last where the order selects among them, or where an index lets the query stop early.
         boolean isDistinctLast = !distinctKeys.isEmpty()
@@ -92,6 +101,7 @@ final class ResultClauses {
         if (!order.isEmpty()) {
             BitSet keptSlots = Source.unite(
                     Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
+            lateSetCalls.forEach(call -> keptSlots.or(Source.collectSlots(call.arguments())));
             boolean isBounded =
                     !isDistinctLast && claimedKeySlots.isEmpty() && !limit.isVolatile() && !offset.isVolatile();
             source = new Source.Sorted(
@@ -104,6 +114,9 @@ final class ResultClauses {
         }
         if (isDistinctLast) {
             source = removeDuplicates(binder, source, distinctKeys);
+        }
+        if (!lateSetCalls.isEmpty()) {
+            source = SelectBlock.expandSets(binder, source, lateSetCalls, binder.allocateSlots(1));
         }
         if (!claimedKeySlots.isEmpty()) {
             Plan plan = binder.planner.plan(source);

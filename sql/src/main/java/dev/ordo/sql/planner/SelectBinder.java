@@ -5,6 +5,7 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Ordering;
@@ -75,7 +76,12 @@ final class SelectBinder {
             group(having);
         }
         source = block.windows.computeWindows(source);
-        if (!block.setCalls.isEmpty()) {
+        boolean expandsSetsLast = !select.distinctOn().isEmpty()
+                && !sortTargets.isEmpty()
+                && !block.readsSetCall(Source.concatenate(sortTargets, distinctTargets).stream()
+                        .map(index -> targets.get(index).value())
+                        .toList());
+        if (!block.setCalls.isEmpty() && !expandsSetsLast) {
             source = SelectBlock.expandSets(binder, source, block.setCalls, binder.allocateSlots(1));
         }
         Source.concatenate(sortTargets, distinctTargets).forEach(this::prepareKey);
@@ -88,7 +94,12 @@ final class SelectBinder {
                 .map(index -> targets.get(index).value())
                 .toList();
         return new ResultClauses(binder, query, from.createScope(outerScope))
-                .apply(new BoundQuery(source, targets.subList(0, columnCount)), order, distinctKeys, claimedKeySlots);
+                .apply(
+                        new BoundQuery(source, targets.subList(0, columnCount)),
+                        order,
+                        distinctKeys,
+                        claimedKeySlots,
+                        expandsSetsLast ? block.setCalls : List.of());
     }
 
     private ExpressionBinder createBinder(String clauseName) {
@@ -214,7 +225,7 @@ final class SelectBinder {
         List<Scalar> consumers = Source.concatenate(NamedValue.getValues(targets), having);
         consumers.addAll(block.windows.getInputExpressions());
         block.setCalls.forEach(call -> consumers.addAll(call.arguments()));
-        BitSet ungroupedSlots = findUngroupedSlots(keys);
+        BitSet ungroupedSlots = findUngroupedSlots(keys, Source.collectSlots(consumers));
         consumers.forEach(consumer -> checkGrouped(consumer, keys, ungroupedSlots));
         BitSet groupSlots = Source.intersect(Source.collectSlots(consumers), source.outputs);
         source = new Source.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
@@ -262,7 +273,7 @@ final class SelectBinder {
     }
 
     /** Returns the input slots that may vary within a group. A table's primary key determines its other columns. */
-    private BitSet findUngroupedSlots(List<Scalar> keys) {
+    private BitSet findUngroupedSlots(List<Scalar> keys, BitSet consumedSlots) {
         BitSet slots = Source.subtract(
                 source.outputs,
                 Source.collectSlots(
@@ -274,6 +285,10 @@ final class SelectBinder {
                     && primaryKey != null
                     && primaryKey.getColumnIds().stream()
                             .noneMatch(id -> slots.get(rows.firstSlot + rows.table.getColumnIndex(id)))) {
+                if (binder.isInStatementText()
+                        && Source.intersect(slots, rows.outputs).intersects(consumedSlots)) {
+                    binder.dependencies.add(new View.Dependency(primaryKey.oid(), 0));
+                }
                 slots.andNot(rows.outputs);
             }
         }

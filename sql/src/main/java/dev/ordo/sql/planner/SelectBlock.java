@@ -82,6 +82,8 @@ final class SelectBlock {
         ResolvedFunction function = invocation.function();
         String name = function.definition().name();
         for (ProjectSet.SetCall call : setCalls) {
+            // Calls with equal literals are one call, but not once the literals have become parameters.
+            binder.dependsOnLiterals |= call.function().definition().equals(function.definition());
             if (call.function().definition().equals(function.definition())
                     && call.function().returnType().equals(function.returnType())
                     && call.arguments().equals(invocation.arguments())
@@ -92,6 +94,12 @@ final class SelectBlock {
         Scalar.Slot slot = binder.createSlot(function.returnType(), name);
         setCalls.add(new ProjectSet.SetCall(function, invocation.arguments(), slot.getIndex()));
         return slot;
+    }
+
+    /** Returns whether one of expressions uses the values of a set-returning call. */
+    boolean readsSetCall(List<Scalar> expressions) {
+        return setCalls.stream()
+                .anyMatch(call -> Source.collectSlots(expressions).get(call.slot()));
     }
 
     /** Expands input by calls. Those that take the result of another run in a later stage. */

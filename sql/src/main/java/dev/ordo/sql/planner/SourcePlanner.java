@@ -15,6 +15,7 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -239,8 +240,13 @@ final class SourcePlanner {
         }
         Request inputRequest = restrictOrder(request, computedSlots).withFilters(pushed);
         Plan input = plan(projection.input, inputRequest);
+        int[] slots = Arrays.stream(Source.getIndexes(projection.slots))
+                .filter(binder.referencedSlots::get)
+                .toArray();
         return input.withOperator(new Operators.Project(
-                        input.operator(), Source.getIndexes(projection.slots), toArray(projection.expressions)))
+                        input.operator(),
+                        slots,
+                        Arrays.stream(slots).mapToObj(values::get).toArray(Scalar[]::new)))
                 .withOrder(input.isOrdered() && !inputRequest.order().isEmpty())
                 .filter(remaining);
     }

@@ -120,7 +120,8 @@ public final class StatementPlanner {
                 bound.columns().stream().map(NamedValue::toResultColumn).toList(),
                 List.copyOf(binder.dependencies),
                 binder.relationOids,
-                binder.starExpansions);
+                binder.starExpansions,
+                binder.coercions.dateTimeLiterals);
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */

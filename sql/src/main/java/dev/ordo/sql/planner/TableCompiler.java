@@ -25,6 +25,7 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions in the definition of a table: defaults, checks, generated columns, index keys and predicates. */
@@ -105,11 +106,21 @@ public final class TableCompiler {
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "functions in an index or generation expression must be marked IMMUTABLE");
         }
-        return new BoundExpression(value, List.copyOf(binder.dependencies), execution);
+        return new BoundExpression(
+                value, List.copyOf(binder.dependencies), binder.coercions.dateTimeLiterals, execution);
     }
 
-    private record BoundExpression(Scalar value, List<View.Dependency> dependencies, Execution execution)
+    private record BoundExpression(
+            Scalar value,
+            List<View.Dependency> dependencies,
+            Map<Integer, SqlType> dateTimeLiterals,
+            Execution execution)
             implements DdlSupport.RowExpression {
+        @Override
+        public Map<Integer, SqlType> getDateTimeLiterals() {
+            return dateTimeLiterals;
+        }
+
         @Override
         public SqlType getType() {
             return value.getType();

@@ -19,6 +19,7 @@ import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.executor.Window;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -131,6 +132,9 @@ final class WindowBinder {
         Scalar.Slot result = binder.createSlot(
                 aggregate != null ? aggregate.function().returnType() : getResultType(name, arguments), name);
         WindowSpecification.Frame frame = window.frame() == null ? DEFAULT_FRAME : window.frame();
+        if (frame.mode() == FrameMode.GROUPS && key.order.isEmpty()) {
+            throw new SqlException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
+        }
         callsByWindow
                 .computeIfAbsent(key, _ -> new ArrayList<>())
                 .add(new Window.WindowCall(
@@ -217,6 +221,10 @@ final class WindowBinder {
         }
         String operator =
                 (bound.kind() == BoundKind.PRECEDING) == order.getFirst().isDescending() ? "+" : "-";
+        if (key.getType().kind() == TypeKind.INTEGER) {
+            // The bound of a frame may be outside the range of the key's type.
+            key = binder.coercions.coerce(key, Types.INT8, CastContext.IMPLICIT);
+        }
         Scalar limit = binder.coercions.createOperator(operator, key, offset);
         if (!KeyCodec.isCompatible(limit.getType(), key.getType())) {
             throw SqlException.unsupported(

@@ -176,7 +176,10 @@ final class CommandParser {
         while (!tokens.isAt(";")) {
             int mark = tokens.getMark();
             text.append(fragments.readText("into")).append('\n');
-            if (tokens.getMark() > mark && tokens.getTokensFrom(mark).getLast().is("insert") && tokens.accept("into")) {
+            if (tokens.getMark() > mark
+                    && (tokens.getTokensFrom(mark).getLast().is("insert")
+                            || tokens.getTokensFrom(mark).getLast().is("merge"))
+                    && tokens.accept("into")) {
                 text.append("INTO ");
             } else if (tokens.isAt("into")) {
                 into = parseInto();
@@ -244,6 +247,7 @@ final class CommandParser {
                                 SqlState.SYNTAX_ERROR,
                                 "argument " + (i + 1) + " of CALL is an output parameter, so it must be a variable");
                     }
+                    variable.checkAssignable();
                     activation.assign(variable, result.getRow(0).getField(fieldIndex++));
                 }
             }

@@ -83,10 +83,11 @@ public final class CompiledRoutine {
                 .toList();
         return activation -> {
             for (int i = 0; i < statements.size(); i++) {
-                boolean isResult = i == statements.size() - 1 && !activation.resultType.isSameAs(Types.VOID);
+                boolean isLast = i == statements.size() - 1;
+                boolean isResult = isLast && !activation.resultType.isSameAs(Types.VOID);
                 QueryRows result =
                         statements.get(i).run(activation, !isResult || routine.returnsSet() ? Long.MAX_VALUE : 1);
-                if (isResult) {
+                if (isResult || (isLast && hasOnlyVoidColumn(result.rowType()))) {
                     result.requireColumns(
                             SqlState.INVALID_FUNCTION_DEFINITION,
                             "the final statement of the function returns no rows");
@@ -97,6 +98,12 @@ public final class CompiledRoutine {
             }
             return Step.Jump.RETURN;
         };
+    }
+
+    private static boolean hasOnlyVoidColumn(@Nullable SqlType rowType) {
+        return rowType != null
+                && rowType.fields().size() == 1
+                && rowType.fields().getFirst().type().isSameAs(Types.VOID);
     }
 
     /** Calls the routine with its input arguments. The result of a set-returning one is the list of its values. */
@@ -129,7 +136,7 @@ public final class CompiledRoutine {
         if (!outputs.isEmpty()) {
             return activation.collectOutputs();
         }
-        if (resultType.isSameAs(Types.VOID)) {
+        if (resultType.isSameAs(Types.VOID) && routine.language() != Routine.Language.SQL) {
             return "";
         }
         if (jump == null) {

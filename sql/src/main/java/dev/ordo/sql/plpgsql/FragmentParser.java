@@ -100,10 +100,7 @@ final class FragmentParser {
 
     Target parseTarget() {
         Variable variable = parseVariable();
-        if (variable.isConstant()) {
-            throw new SqlException(
-                    SqlState.ERROR_IN_ASSIGNMENT, "variable \"" + variable.name() + "\" is declared CONSTANT");
-        }
+        variable.checkAssignable();
         if (tokens.isAt("[") && !variable.type().isArray() && variable.type().kind() != TypeKind.JSONB) {
             throw tokens.createUnsupportedError("assigning to a subscript of type " + variable.type());
         }

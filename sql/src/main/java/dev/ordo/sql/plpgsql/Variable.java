@@ -1,5 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import org.jspecify.annotations.Nullable;
@@ -30,5 +32,11 @@ record Variable(
 
     boolean isDynamic() {
         return type.kind() == TypeKind.RECORD && type.fields().isEmpty();
+    }
+
+    void checkAssignable() {
+        if (isConstant) {
+            throw new SqlException(SqlState.ERROR_IN_ASSIGNMENT, "variable \"" + name + "\" is declared CONSTANT");
+        }
     }
 }

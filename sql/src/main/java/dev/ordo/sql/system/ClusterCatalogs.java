@@ -110,8 +110,12 @@ final class ClusterCatalogs {
     private static SystemRelation createDescription() {
         return inPgCatalog(2609, "pg_description", catalog -> catalog.getObjects(Comment.class))
                 .add("objoid oid", Comment::objectOid)
-                .add("classoid oid", (catalog, comment) -> SystemOids.getClassOid(catalog, comment.objectOid()))
-                .add("objsubid int4", Comment::columnId)
+                .add(
+                        "classoid oid",
+                        (catalog, comment) -> comment.columnId() == Comment.KEY_CONSTRAINT
+                                ? SystemOids.PG_CONSTRAINT
+                                : SystemOids.getClassOid(catalog, comment.objectOid()))
+                .add("objsubid int4", comment -> Math.max(0, comment.columnId()))
                 .add("description text", Comment::text)
                 .build();
     }

@@ -66,8 +66,8 @@ final class DefinitionFormatter {
         if (value == null) {
             return null;
         }
-        return value.expression() instanceof Expression.StringLiteral(String text)
-                ? Identifiers.quoteLiteral(text) + "::"
+        return value.expression() instanceof Expression.StringLiteral literal
+                ? Identifiers.quoteLiteral(literal.value()) + "::"
                         + names.formatType(column.type().withoutModifier())
                 : formatCondition(value, isOperand(value.expression()));
     }
@@ -90,8 +90,12 @@ final class DefinitionFormatter {
 
     /** Formats the comma-separated expressions of a pg_node_tree column. */
     String formatExpressionList(String text, boolean isPretty) {
-        String row = format(
-                Parser.parseExpression("ROW(" + (isPretty ? TextEditor.removeOuterParentheses(text) : text) + ")"));
+        TextEditor editor = new TextEditor(isPretty ? TextEditor.removeOuterParentheses(text) : text);
+        // ORMs compare a default with the lower-case boolean constants.
+        editor.getTokens().stream()
+                .filter(token -> token.is("true") || token.is("false"))
+                .forEach(token -> editor.replaceToken(token, token.text()));
+        String row = format(Parser.parseExpression("ROW(" + editor.getText() + ")"));
         return row.substring("ROW(".length(), row.length() - 1);
     }
 

@@ -70,7 +70,8 @@ final class DependencyCatalogs {
                         .forEach(
                                 oid -> dependencies.add(new Dependency(SystemOids.PG_PROC, object.oid(), oid, 0, 'n')));
             } else if (object instanceof View view) {
-                view.dependencies()
+                view.dependencies().stream()
+                        .filter(read -> catalog.findObject(read.oid()) != null)
                         .forEach(read -> dependencies.add(
                                 new Dependency(SystemOids.PG_CLASS, object.oid(), read.oid(), read.columnId(), 'n')));
             }

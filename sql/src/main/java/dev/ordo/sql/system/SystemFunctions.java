@@ -111,6 +111,9 @@ public final class SystemFunctions {
         if (type == null) {
             return call.getInt(0) == 0 ? "-" : "???";
         }
+        if (type.isSameAs(Types.BPCHAR) && call.arguments()[1] != null && call.getInt(1) < 0) {
+            return type.name(); // "character" would mean a length of 1.
+        }
         return call.getNames().formatType(call.arguments()[1] == null ? type : type.withModifier(call.getInt(1)));
     }
 
@@ -211,7 +214,17 @@ public final class SystemFunctions {
     }
 
     private static void addCommentFunctions(FunctionList functions) {
-        functions.addWithOptional("obj_description", List.of(OID), NAME, TEXT, call -> findComment(call, 0));
+        functions.addWithOptional(
+                "obj_description",
+                List.of(OID),
+                NAME,
+                TEXT,
+                call -> findComment(
+                        call,
+                        Arrays.asList(call.arguments()).contains("pg_constraint")
+                                        && call.getCatalog().findIndex(call.getInt(0)) != null
+                                ? Comment.KEY_CONSTRAINT
+                                : 0));
         functions.add("shobj_description", List.of(OID, NAME), TEXT, call -> findComment(call, 0));
         functions.add("col_description", List.of(OID, INT4), TEXT, call -> findComment(call, call.getInt(1)));
     }

@@ -61,6 +61,28 @@ public final class DateTimeFormat {
         return out.toString();
     }
 
+    /** A value that the standard cannot express, with mixed signs or with both months and days, has all fields and signs. */
+    static String formatStandardInterval(Interval interval) {
+        long months = interval.months();
+        long days = interval.days();
+        long micros = interval.micros();
+        boolean hasNegative = months < 0 || days < 0 || micros < 0;
+        boolean hasPositive = months > 0 || days > 0 || micros > 0;
+        String yearsAndMonths = Math.abs(months / 12) + "-" + Math.abs(months % 12);
+        StringBuilder paddedTime = appendTime(new StringBuilder(), micros);
+        String time = paddedTime.substring(paddedTime.charAt(0) == '0' ? 1 : 0);
+        if ((hasNegative && hasPositive) || (months != 0 && (days != 0 || micros != 0))) {
+            return (months < 0 ? "-" : "+")
+                    + yearsAndMonths
+                    + (days < 0 ? " " : " +")
+                    + days
+                    + (micros < 0 ? " -" : " +")
+                    + time;
+        }
+        return (hasNegative ? "-" : "")
+                + (months != 0 ? yearsAndMonths : days != 0 ? Math.abs(days) + " " + time : micros != 0 ? time : "0");
+    }
+
     static String formatIsoInterval(Interval interval) {
         StringBuilder out = new StringBuilder("P");
         appendIsoField(out, interval.months() / 12, 'Y');

@@ -8,9 +8,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Parses dates, times and timestamps: ISO 8601, month/day/year, and dates with an English month name. */
+/** Parses dates, times and timestamps: ISO 8601, numbers in a {@link DateOrder}, Julian days, and dates with an English month name. */
 public final class DateTimeParser {
     public static final List<String> MONTH_NAMES = List.of(
             "January",
@@ -28,6 +29,9 @@ public final class DateTimeParser {
     public static final List<String> DAY_NAMES =
             List.of("Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday");
 
+    private static final Pattern YEAR_LAST_DATE =
+            Pattern.compile("(?<![\\d:])\\d{1,2}[-/.,\\s]++\\d++[-/.,\\s]++\\d++(?!:)");
+
     private final SqlType type;
     private final String text;
     private final ValueContext context;
@@ -39,6 +43,7 @@ public final class DateTimeParser {
     private long minute;
     private long micros;
     private boolean isBeforeChrist;
+    private boolean isPacked;
     private @Nullable SqlTimeZone zone;
 
     private DateTimeParser(SqlType type, String text, ValueContext context) {
@@ -70,7 +75,7 @@ public final class DateTimeParser {
         }
         long time = hour < 0 ? 0 : DateTimes.createTime(hour, minute, micros);
         if (type.kind() == TypeKind.TIME) {
-            checkSyntax(hour >= 0);
+            checkSyntax(hour >= 0 && (zone == null || zone.isFixed() || !dateFields.isEmpty()));
             return time;
         }
         long date = resolveDate();
@@ -126,6 +131,9 @@ public final class DateTimeParser {
             micros = packed % 100 * MICROS_PER_SECOND + readFraction();
         } else if (dateFields.isEmpty() && namedMonth == 0 && digits.length() == 8) {
             Collections.addAll(dateFields, digits.substring(0, 4), digits.substring(4, 6), digits.substring(6));
+        } else if (dateFields.isEmpty() && namedMonth == 0 && digits.length() == 6 && "-/.".indexOf(peek()) < 0) {
+            isPacked = true;
+            Collections.addAll(dateFields, digits.substring(0, 2), digits.substring(2, 4), digits.substring(4));
         } else {
             checkSyntax(!hasDate);
             dateFields.add(digits);
@@ -167,6 +175,12 @@ public final class DateTimeParser {
         }
         String word = text.substring(start, position).toLowerCase(Locale.ROOT);
         switch (word) {
+            case "j" -> {
+                relativeDate = parseNumber(readDigits()) - DateTimes.EPOCH_JULIAN_DAY;
+                if (peek() == '.') {
+                    throw SqlException.unsupported("a fraction of a Julian day");
+                }
+            }
             case "t" -> checkSyntax(isDigit(peek()));
             case "ad", "bc" -> isBeforeChrist = word.equals("bc");
             case "am", "pm" -> {
@@ -182,7 +196,7 @@ public final class DateTimeParser {
             default -> {
                 int monthIndex = findName(MONTH_NAMES, word);
                 if (monthIndex >= 0) {
-                    checkSyntax(namedMonth == 0);
+                    checkSyntax(namedMonth == 0 && (dateFields.size() < 2 || text.charAt(start - 1) != '-'));
                     namedMonth = monthIndex + 1;
                 } else if (findName(DAY_NAMES, word) < 0) {
                     readZoneName(start);
@@ -208,8 +222,16 @@ public final class DateTimeParser {
             checkSyntax(dateFields.isEmpty());
             return relativeDate;
         }
+        if (namedMonth == 0
+                && dateFields.size() == 2
+                && dateFields.getFirst().length() == 4
+                && dateFields.getLast().length() == 3) {
+            long dayOfYear = parseNumber(dateFields.getLast());
+            checkSyntax(dayOfYear >= 1 && dayOfYear <= 366);
+            return DateTimes.createDate(parseNumber(dateFields.getFirst()), 1, 1) + dayOfYear - 1;
+        }
         checkSyntax(dateFields.size() == (namedMonth > 0 ? 2 : 3));
-        boolean isYearFirst = dateFields.getFirst().length() > 2;
+        boolean isYearFirst = isPacked || dateFields.getFirst().length() > 2;
         String yearDigits = isYearFirst ? dateFields.removeFirst() : dateFields.removeLast();
         long year = parseNumber(yearDigits);
         if (yearDigits.length() <= 2 && !isBeforeChrist) {
@@ -218,10 +240,33 @@ public final class DateTimeParser {
         if (year == 0) {
             throw DateTimes.createOverflow("date/time field value");
         }
-        return DateTimes.createDate(
-                isBeforeChrist ? 1 - year : year,
-                namedMonth > 0 ? namedMonth : parseNumber(dateFields.getFirst()),
-                parseNumber(dateFields.getLast()));
+        long month = namedMonth > 0 ? namedMonth : parseNumber(dateFields.getFirst());
+        long day = parseNumber(dateFields.getLast());
+        boolean isSwapped = namedMonth == 0 && !isYearFirst && isDayFirst(month, day);
+        return DateTimes.createDate(isBeforeChrist ? 1 - year : year, isSwapped ? day : month, isSwapped ? month : day);
+    }
+
+    /** Returns whether the first of the two numbers before the year is the day. */
+    private boolean isDayFirst(long first, long second) {
+        DateOrder order = context.getDateOrder();
+        String hint = "Set DateStyle to 'ISO, DMY' if the day comes first, or to 'ISO, MDY' if the month does.";
+        if (order == DateOrder.UNSPECIFIED && first != second && Math.max(first, second) <= 12) {
+            throw new SqlException(
+                            SqlState.INVALID_DATETIME_FORMAT,
+                            "the order of day and month is ambiguous: \"" + text + "\"")
+                    .withHint(hint);
+        }
+        if ((order == DateOrder.DMY ? second : first) > 12) {
+            throw new SqlException(
+                            SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"")
+                    .withHint(hint);
+        }
+        return order == DateOrder.DMY;
+    }
+
+    /** Returns false if no date in text depends on the {@link DateOrder}. */
+    public static boolean mayDependOnDateOrder(String text) {
+        return YEAR_LAST_DATE.matcher(text).find();
     }
 
     /** Returns the index of the name that {@code word} spells or abbreviates, in any case, or -1. */

@@ -21,6 +21,9 @@ public final class DateTimes {
     private static final long END_DATE_DAYS = 2_145_031_949;
     private static final long END_TIMESTAMP_DAYS = 106_751_983;
 
+    /** The Julian day number of the date 0. */
+    public static final long EPOCH_JULIAN_DAY = 2_451_545;
+
     private DateTimes() {}
 
     /** Converts to a timestamptz value. */

@@ -15,13 +15,19 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses intervals in PostgreSQL's format ({@code 1 day 02:00}), the SQL standard's and ISO 8601's ({@code P1DT2H}). */
-final class IntervalParser {
+public final class IntervalParser {
     private static final String NUMBER = "(?:\\d{1,19}(?:\\.\\d{0,30})?|\\.\\d{1,30})";
     private static final Pattern FIELD =
             Pattern.compile("\\G[\\s@,]*+(?<sign>[+-]?)\\s*+(?:(?<hours>\\d{1,19}):(?<minutes>\\d{1,2})(?::(?<seconds>"
                     + NUMBER + "))?|(?<years>\\d{1,9})-(?<months>\\d{1,2})|(?<amount>" + NUMBER
                     + ")\\s*+(?<unit>[a-z]*+))(?![.:])");
     private static final Pattern ISO_FIELD = Pattern.compile("\\G(t?)(-?" + NUMBER + ")([ymwdhs])");
+
+    private static final Pattern ISO_ALTERNATIVE = Pattern.compile(
+            "p(?:(\\d{4})(?:-?(\\d\\d)(?:-?(\\d\\d))?)?)?(?:t(\\d\\d|\\d{1,19}(?=:))(?::?(\\d\\d)(?::?(\\d\\d(?:\\.\\d{1,30})?))?)?)?");
+
+    /** In the SQL standard, such a sign applies to all fields. */
+    private static final Pattern ONLY_LEADING_MINUS = Pattern.compile("-\\s*+[\\d.:-]++[a-z\\s]++\\d[^+-]*+");
 
     private final String text;
     private final Set<TimeField> seenFields = EnumSet.noneOf(TimeField.class);
@@ -33,23 +39,54 @@ final class IntervalParser {
         this.text = text;
     }
 
-    static Interval parse(String text) {
+    static Interval parse(String text, ValueContext context) {
         try {
-            return new IntervalParser(text).parseValue();
+            return new IntervalParser(text).parseValue(context);
         } catch (ArithmeticException e) {
             throw new SqlException(
                     SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"", e);
         }
     }
 
-    private Interval parseValue() {
+    /** Returns false if no interval in text depends on the {@link IntervalStyle}. */
+    public static boolean mayDependOnStyle(String text) {
+        return text.startsWith("{")
+                ? text.contains("-")
+                : ONLY_LEADING_MINUS
+                        .matcher(text.trim().toLowerCase(Locale.ROOT))
+                        .matches();
+    }
+
+    private Interval parseValue(ValueContext context) {
         String body = text.trim().toLowerCase(Locale.ROOT);
         int sign = body.endsWith(" ago") ? -1 : 1;
         body = sign < 0 ? body.substring(0, body.length() - 4).trim() : body;
+        if (ONLY_LEADING_MINUS.matcher(body).matches() && context.getIntervalStyle() == IntervalStyle.SQL_STANDARD) {
+            sign = -sign;
+            body = body.substring(1);
+        }
+        if (body.startsWith("p")) {
+            body = expandAlternativeFormat(body);
+        }
         int end = body.startsWith("p") ? 1 + readIsoFields(body.substring(1)) : readFields(body);
         checkSyntax(end == body.length() && !seenFields.isEmpty());
         return new Interval(
                 Math.toIntExact(sign * months), Math.toIntExact(sign * days), Math.multiplyExact(micros, sign));
+    }
+
+    /** Gives the fields of ISO 8601's alternative format, {@code P0001-02-03T04:05:06}, their unit letters. */
+    private static String expandAlternativeFormat(String body) {
+        Matcher matcher = ISO_ALTERNATIVE.matcher(body);
+        if (!matcher.matches()) {
+            return body;
+        }
+        StringBuilder out = new StringBuilder("p");
+        for (int group = 1; group <= matcher.groupCount(); group++) {
+            if (matcher.group(group) != null) {
+                out.append(group == 4 ? "t" : "").append(matcher.group(group)).append("ymdhms".charAt(group - 1));
+            }
+        }
+        return out.toString();
     }
 
     private int readIsoFields(String body) {
@@ -81,7 +118,7 @@ final class IntervalParser {
                 }
                 addAmount(new BigDecimal(sign + matcher.group("hours")), TimeField.HOUR);
                 addAmount(new BigDecimal(sign + matcher.group("minutes")), TimeField.MINUTE);
-                addAmount(seconds, TimeField.SECOND);
+                addAmount(seconds.setScale(Math.max(1, seconds.scale()), RoundingMode.UNNECESSARY), TimeField.SECOND);
             } else if (matcher.group("years") != null) {
                 if (Integer.parseInt(matcher.group("months")) > 11) {
                     throw new ArithmeticException("months out of range");
@@ -102,6 +139,9 @@ final class IntervalParser {
     /** Adds an amount; the fraction of a month carries into days, and that of a day into microseconds. */
     private void addAmount(BigDecimal amount, TimeField field) {
         checkSyntax(seenFields.add(field));
+        if (field == TimeField.SECOND && amount.scale() > 0) {
+            checkSyntax(seenFields.add(TimeField.MILLISECOND) && seenFields.add(TimeField.MICROSECOND));
+        }
         switch (field) {
             case DAY -> addDays(amount);
             case WEEK -> addDays(amount.multiply(BigDecimal.valueOf(7)));

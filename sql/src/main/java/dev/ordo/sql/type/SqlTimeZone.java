@@ -35,8 +35,16 @@ public final class SqlTimeZone {
     private final @Nullable DateTimeZone rules;
     private final int fixedOffsetSeconds;
 
+    /** Whether the offset is the standard one of {@link #rules}, but at least {@link #fixedOffsetSeconds}. */
+    private final boolean isStandardTime;
+
     private SqlTimeZone(String name, @Nullable DateTimeZone rules, int fixedOffsetSeconds) {
+        this(name, rules, fixedOffsetSeconds, false);
+    }
+
+    private SqlTimeZone(String name, @Nullable DateTimeZone rules, int fixedOffsetSeconds, boolean isStandardTime) {
         this.name = name;
+        this.isStandardTime = isStandardTime;
         this.rules = rules;
         this.fixedOffsetSeconds = fixedOffsetSeconds;
     }
@@ -79,7 +87,9 @@ public final class SqlTimeZone {
 
     static @Nullable SqlTimeZone findAbbreviation(String name) {
         String minutes = ABBREVIATION_OFFSET_MINUTES.get(name.toLowerCase(Locale.ROOT));
-        return minutes == null ? null : new SqlTimeZone(name, null, Integer.parseInt(minutes) * 60);
+        // Of these abbreviations, only MSK has changed its meaning: it was UTC+4 from 2011 to 2014.
+        DateTimeZone history = name.equalsIgnoreCase("msk") ? Database.PROVIDER.getZone("Europe/Moscow") : null;
+        return minutes == null ? null : new SqlTimeZone(name, history, Integer.parseInt(minutes) * 60, history != null);
     }
 
     static @Nullable SqlTimeZone findByName(String name) {
@@ -120,7 +130,14 @@ public final class SqlTimeZone {
 
     /** Returns the seconds east of UTC at a finite timestamptz value. */
     public int getOffsetSeconds(long utcMicros) {
+        if (rules != null && isStandardTime) {
+            return Math.max(fixedOffsetSeconds, rules.getStandardOffset(toUnixMillis(utcMicros)) / 1000);
+        }
         return rules == null ? fixedOffsetSeconds : rules.getOffset(toUnixMillis(utcMicros)) / 1000;
+    }
+
+    boolean isFixed() {
+        return rules == null || isStandardTime || rules.isFixed();
     }
 
     /** Returns the abbreviation in use at a finite timestamptz value, such as {@code CEST}. */

@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 public final class TextFormat {
     private static final Pattern UUID_DIGITS = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
+    private static final Pattern OCTAL_BYTE = Pattern.compile("\\\\[0-3][0-7]{2}");
+
     private TextFormat() {}
 
     /** Parses {@code text} and applies the modifier of {@code type} as an assignment does. */
@@ -34,9 +36,11 @@ public final class TextFormat {
             case TIMESTAMP -> DateTimeFormat.formatTimestamp((Long) value, null, false);
             case TIMESTAMPTZ -> DateTimeFormat.formatTimestamp((Long) value, context.getTimeZone(), false);
             case INTERVAL ->
-                context.getIntervalStyle() == IntervalStyle.ISO_8601
-                        ? DateTimeFormat.formatIsoInterval((Interval) value)
-                        : DateTimeFormat.formatInterval((Interval) value);
+                switch (context.getIntervalStyle()) {
+                    case POSTGRES -> DateTimeFormat.formatInterval((Interval) value);
+                    case ISO_8601 -> DateTimeFormat.formatIsoInterval((Interval) value);
+                    case SQL_STANDARD -> DateTimeFormat.formatStandardInterval((Interval) value);
+                };
             case ENUM -> formatEnum(type, (Long) value);
             case JSONB -> Json.format(((Jsonb) value).root());
             case ARRAY, RECORD -> ListFormat.format(type, Values.asList(value), context);
@@ -54,7 +58,7 @@ public final class TextFormat {
             case NUMERIC -> Numerics.checkExpansion(Numerics.parseNumeric(text), text.length(), context);
             case BYTEA -> text.startsWith("\\x") ? Byteas.parseHex(text.substring(2)) : Byteas.parseEscaped(text);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, context);
-            case INTERVAL -> IntervalParser.parse(text);
+            case INTERVAL -> IntervalParser.parse(text, context);
             case UUID -> parseUuid(text);
             case ENUM -> parseEnum(type, text);
             case JSON -> {
@@ -80,6 +84,10 @@ public final class TextFormat {
     }
 
     private static String truncateFixedLength(SqlType type, String text) {
+        if (type.isSameAs(Types.CHAR) && OCTAL_BYTE.matcher(text).matches()) {
+            int code = Integer.parseInt(text.substring(1), 8);
+            return code == 0 ? "" : code < 128 ? Character.toString(code) : text;
+        }
         int maxBytes = type.isSameAs(Types.NAME) ? 63 : type.isSameAs(Types.CHAR) ? 1 : Integer.MAX_VALUE / 2;
         String result = text.substring(0, Math.min(text.length(), maxBytes + 1));
         while (Utf8.countBytes(result) > maxBytes) {

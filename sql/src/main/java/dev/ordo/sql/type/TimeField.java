@@ -30,6 +30,7 @@ public enum TimeField {
     ISODOW,
     DOY,
     ISOYEAR,
+    JULIAN,
     TIMEZONE,
     TIMEZONE_HOUR,
     TIMEZONE_MINUTE;

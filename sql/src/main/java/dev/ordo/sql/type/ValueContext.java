@@ -13,6 +13,11 @@ public interface ValueContext {
         return IntervalStyle.POSTGRES;
     }
 
+    /** Returns the field order of the session's {@code DateStyle} setting. */
+    default DateOrder getDateOrder() {
+        return DateOrder.MDY;
+    }
+
     /** Returns {@code now()} as a timestamptz value; see {@link DateTimes#fromInstant}. */
     long getTransactionTimestamp();
 

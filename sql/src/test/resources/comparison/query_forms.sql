@@ -1,0 +1,49 @@
+CREATE TABLE t (id int PRIMARY KEY, n int)
+INSERT INTO t VALUES (1, 0), (2, 5), (3, NULL)
+SELECT id FROM (SELECT id, 1 / n AS ratio FROM t) s ORDER BY id
+WITH ratios AS (SELECT id, 1 / n AS ratio FROM t) SELECT count(*) FROM ratios
+SELECT j.*, j FROM t a JOIN t b USING (id) AS j
+SELECT j.n FROM t a JOIN t b USING (id) AS j
+SELECT to_json(s) FROM t s(a, b)
+SELECT v.* FROM t, LATERAL (VALUES (t.*), (7, 8)) v
+SELECT a.id, b.id FROM t a, t b WHERE (a.id = 1 AND b.n = 5) OR (a.n IS NULL AND b.id < a.id)
+SELECT a.id, b.id FROM t a, t b WHERE (a.id = b.id AND b.n = 5) OR (a.id = b.id AND a.n IS NULL)
+SELECT DISTINCT ON (id / 2) id, generate_series(1, id) FROM t ORDER BY id / 2, id DESC LIMIT 3
+SELECT count(*), unnest('{1,1,2}'::int[]) FROM t GROUP BY unnest('{1,1,2}'::int[])
+SELECT coalesce(generate_series(1, 2), 0)
+SELECT CASE id WHEN 1 THEN unnest(ARRAY[1]) END FROM t
+SELECT count(*) OVER (GROUPS CURRENT ROW) FROM t
+SELECT count(*) OVER (ORDER BY x RANGE BETWEEN CURRENT ROW AND 9 FOLLOWING) FROM generate_series(2147483645, 2147483646) x
+SELECT (SELECT sum(count(id))) FROM t
+DELETE FROM t USING LATERAL (SELECT t.id) s
+SELECT ('{"a": 1}'::jsonb)['a'], name(s) FROM (SELECT 'x'::text AS name) s
+SELECT ('[1]'::jsonb)[true]
+WITH RECURSIVE r(x) AS (WITH s AS (SELECT id FROM t) SELECT min(id) FROM s UNION SELECT id FROM r, s WHERE id = x + 1) TABLE r
+WITH RECURSIVE r(x) AS (SELECT 2 UNION ALL (WITH p AS (TABLE r) SELECT a.x * b.x FROM p a JOIN p b USING (x) WHERE x < 99)) TABLE r
+WITH RECURSIVE r(x) AS (SELECT 1 UNION SELECT id FROM r FULL JOIN t ON id = x) TABLE r
+SELECT power(-1::float8, '-inf'), '\141'::"char", round(4e131071, -131072), |/ 16::float8
+SELECT format('%*s|%-*s|%*s|%1$*3$s', 3, 'a', 2, 'b', -2, 'c')
+SELECT array_position(ARRAY[1, 2, 1], 1, 2), string_agg(int4 '1'::text::bytea, '-') FROM t
+SELECT j @? '$.a.b', j @? 'lax $.a[1]."b"[0]', j @? '$.*[*].c', jsonb_path_exists(j, '$[1]') FROM (SELECT jsonb '{"a": [1, {"b": 2}]}' j) s
+SELECT extract(julian FROM date '1999-12-31'), extract(julian FROM timestamp '2020-01-01 06:00')
+SELECT date '991231', date '2024.060', date 'J2451545', timestamp '240305 101112'
+SELECT date '1999-08-Jan'
+SELECT date '13/01/2024'
+SELECT time '12:00 Asia/Tokyo'
+SELECT time '2020-01-01 12:00 Asia/Tokyo'
+SELECT interval 'P0002-10-15T10:30:20', interval 'P00021015T103020', interval 'PT10:30'
+SELECT interval '01:00:00 5 ms'
+SELECT timestamp '2013-01-01' AT TIME ZONE 'MSK' AT TIME ZONE 'UTC', timestamp '2009-07-01' AT TIME ZONE 'MSK' AT TIME ZONE 'UTC'
+SELECT to_char(timestamp '0044-03-15 BC', '\"YY\" "\\ \"Q\"" b.c.'), to_char(7, 'FM9.')
+SELECT to_date('44 B.C. 3 15', 'YYYY B.C. MM DD'), to_date('20000-0102', 'YYYY-MMDD'), to_date(' 2001 + Jan', 'YYYY/Mon')
+SELECT to_date('2024031', 'YYYYMMDD'), to_timestamp('2001 -02', 'YYYY TZH') AT TIME ZONE 'UTC'
+SELECT to_date('20241', 'YYYYMMDD')
+SELECT to_date('1 Feb', 'MM Mon')
+SELECT to_timestamp('24:00', 'HH24:MI')
+SELECT to_timestamp('23:59:60', 'HH24:MI:SS')
+SELECT to_timestamp('2001-01-01 1:2:3.4 +1', 'YYYY-MM-DD HH24:MI:SS.MS TZH') AT TIME ZONE 'UTC'
+SELECT EXCEPT SELECT
+SELECT jsonb_contains('[1, 2]', '[1]'), jsonb_contained('[1, 2]', '[1]')
+SELECT format_type('bpchar'::regtype, -1), format_type('bpchar'::regtype, NULL)
+INSERT INTO t VALUES ((ROW(4, 4)).*), (5, 5) RETURNING *
+SELECT to_date('', 'YYYY'), to_date('24', 'YY')
