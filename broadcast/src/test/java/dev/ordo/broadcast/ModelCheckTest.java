@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -13,10 +14,10 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks spec/broadcast.pml exhaustively. It needs spin and gcc. */
+/** Checks the models in spec exhaustively. It needs spin and gcc. */
 @Execution(ExecutionMode.CONCURRENT)
 class ModelCheckTest {
-    private static final Path SPECIFICATION = Path.of("..", "spec", "broadcast.pml");
+    private static final Path SPECIFICATIONS = Path.of("..", "spec");
 
     @TempDir
     private Path directory;
@@ -49,17 +50,35 @@ class ModelCheckTest {
         assertThat(checkModel(viewCount, entryCount, diskLossCount, bug, "-O0")).contains("assertion violated");
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "NO_BUG, errors: 0",
+        "BUG_REJOIN_ON_REPORTED_VIEWS, assertion violated",
+        "BUG_COUNT_OWN_ACK, assertion violated"
+    })
+    void checksVoteThatIsOutstandingAcrossDiskLoss(String macro, String expectedResult) throws Exception {
+        assertThat(runSearch("election.pml", "-O1", "-D" + macro))
+                .contains(expectedResult)
+                .doesNotContain("max search depth too small", "out of memory");
+    }
+
     private String checkModel(int viewCount, int entryCount, int diskLossCount, String macro, String optimization)
             throws IOException, InterruptedException {
-        Files.copy(SPECIFICATION, directory.resolve("broadcast.pml"));
-        runProgram(List.of(
-                "spin",
+        return runSearch(
+                "broadcast.pml",
+                optimization,
                 "-DMAX_VIEW=" + viewCount,
                 "-DMAX_LENGTH=" + entryCount,
                 "-DMAX_DISK_LOSSES=" + diskLossCount,
-                "-D" + macro,
-                "-a",
-                "broadcast.pml"));
+                "-D" + macro);
+    }
+
+    private String runSearch(String fileName, String optimization, String... definitions)
+            throws IOException, InterruptedException {
+        Files.copy(SPECIFICATIONS.resolve(fileName), directory.resolve(fileName));
+        List<String> command = new ArrayList<>(List.of("spin", "-a", fileName));
+        command.addAll(1, List.of(definitions));
+        runProgram(command);
         runProgram(List.of("gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-o", "pan", "pan.c"));
         return runProgram(List.of(directory.resolve("pan").toString(), "-n", "-w24"));
     }

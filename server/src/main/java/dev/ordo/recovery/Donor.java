@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,10 +44,15 @@ final class Donor implements BulkTransport.Handler {
     /** More would divide the rate while other donors are idle; a refused joiner asks the next site. */
     private static final int MAX_JOINER_COUNT = 1;
 
+    /** Lets each of a joiner's channels receive a chunk within its timeout. */
+    private static final int MIN_BYTES_PER_SECOND = 1 << 20;
+
     private final Source source;
     private final Path checkpointsDirectory;
     private final TransferSettings settings;
     private final RateLimiter rateLimiter;
+    private final TransferPacer pacer = new TransferPacer();
+    private final AtomicLong sentBytes = new AtomicLong();
     private final Semaphore joinerPermits = new Semaphore(MAX_JOINER_COUNT);
     private final Map<String, Manifest> manifests = new ConcurrentHashMap<>();
 
@@ -70,6 +76,14 @@ final class Donor implements BulkTransport.Handler {
             }
             case TransferMessage other -> channel.send(new Refusal("unexpected first message " + other));
         }
+    }
+
+    /** Adapts the rate to the site's recent commit latency. One thread calls it every {@link TransferPacer#INTERVAL}. */
+    void adjustRate(long latencyNanos) {
+        double maxBytesPerSecond = (double) settings.maxBytesPerSecond();
+        double bytesPerSecond = (double) sentBytes.getAndSet(0) * 1e3 / (double) TransferPacer.INTERVAL.toMillis();
+        double share = pacer.updateShare(latencyNanos, bytesPerSecond / maxBytesPerSecond);
+        rateLimiter.setRate(Math.max(MIN_BYTES_PER_SECOND, share * maxBytesPerSecond));
     }
 
     private void serveCheckpoint(TransferChannel channel) throws IOException {
@@ -126,6 +140,7 @@ final class Donor implements BulkTransport.Handler {
                 }
                 int length = (int) Math.min(CHUNK_BYTES, sizeBytes - offset);
                 rateLimiter.acquire(length);
+                sentBytes.addAndGet(length);
                 channel.sendChunk(file, offset, length);
             }
         }

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.server.config.Setting;
@@ -53,6 +54,9 @@ public final class Recovery implements AutoCloseable {
     private final Verifier verifier;
     private final MembershipAdministration membership;
     private final StoreRepair repair;
+    private final Thread timerThread =
+            Thread.ofPlatform().name("ordo-recovery-timer").daemon().unstarted(this::runTimers);
+    private final Donor donor;
     private volatile @Nullable Engine engine;
 
     public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host)
@@ -71,6 +75,7 @@ public final class Recovery implements AutoCloseable {
                 directory -> Files.getFileStore(directory).getUsableSpace());
         this.repair = new StoreRepair(
                 configuration.getSiteId(), host, directories, transport, transferSettings, this::submitCommand);
+        this.donor = new Donor(new DonorSource(), directories.getCheckpoints(), transferSettings);
         this.verifier = new Verifier(configuration.getSiteId(), COMMAND_TIMEOUT, repair);
         this.membership = new MembershipAdministration(host, () -> {
             try (Snapshot snapshot = store.acquireSnapshot()) {
@@ -86,7 +91,11 @@ public final class Recovery implements AutoCloseable {
                 defineFunction(
                         "ordo_backup",
                         List.of(Types.TEXT),
-                        arguments -> JSON.writeValueAsString(createBackup((String) arguments[0]))),
+                        arguments -> JSON.writeValueAsString(createBackup((String) arguments[0], false))),
+                defineFunction(
+                        "ordo_backup_stale",
+                        List.of(Types.TEXT),
+                        arguments -> JSON.writeValueAsString(createBackup((String) arguments[0], true))),
                 defineFunction(
                         "ordo_add_site",
                         List.of(Types.INT4, Types.TEXT),
@@ -109,7 +118,20 @@ public final class Recovery implements AutoCloseable {
     public void start(Engine siteEngine) {
         engine = siteEngine;
         siteEngine.setCommandListener(this::handleCommand);
-        transport.setBulkHandler(new Donor(new DonorSource(), directories.getCheckpoints(), transferSettings));
+        transport.setBulkHandler(donor);
+        timerThread.start();
+    }
+
+    private void runTimers() {
+        try {
+            while (true) {
+                Thread.sleep(TransferPacer.INTERVAL);
+                donor.adjustRate(host.takeCommitLatencyNanos());
+                PasswordReset.applyPendingRequest(configuration, Objects.requireNonNull(engine));
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** Starts copying a checkpoint, or switches a running copy to a newer one. Returns at once. */
@@ -144,14 +166,15 @@ public final class Recovery implements AutoCloseable {
         return verifier.awaitReport(orderCommand(new Command.StartVerification()));
     }
 
-    private Backup.Summary createBackup(String name) throws IOException, InterruptedException {
+    /** A stale backup needs no majority, and has the commits that this site has applied. */
+    private Backup.Summary createBackup(String name, boolean isStale) throws IOException, InterruptedException {
         if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "a backup's name is 1 to 100 letters, digits, '_', '.' or '-', and starts with a letter or digit;"
                             + " the setting backup.directory says where it is written");
         }
-        long barrierSeqno = orderCommand(new Command.Barrier());
+        long barrierSeqno = isStale ? store.getPublishedSeqno() : orderCommand(new Command.Barrier());
         long deadlineNanos = System.nanoTime() + COMMAND_TIMEOUT.toNanos();
         while (store.getCheckpointSeqno() < barrierSeqno) {
             if (System.nanoTime() - deadlineNanos > 0) {
@@ -205,6 +228,8 @@ public final class Recovery implements AutoCloseable {
 
     @Override
     public void close() {
+        timerThread.interrupt();
+        Uninterruptibles.joinUninterruptibly(timerThread);
         joiner.close();
         verifier.close();
         repair.close();

@@ -10,6 +10,9 @@ public interface RecoveryHost {
     /** Returns a recent status. */
     BroadcastStatus getBroadcastStatus();
 
+    /** Returns the 90th percentile of this site's commit latency since the last call, or 0 if nothing committed. */
+    long takeCommitLatencyNanos();
+
     /** Calls {@link dev.ordo.broadcast.Broadcast#beginStateTransfer} on the broadcast's thread. */
     void beginStateTransfer(OrderState checkpoint);
 

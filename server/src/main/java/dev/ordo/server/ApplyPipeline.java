@@ -1,6 +1,6 @@
 package dev.ordo.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Queues;
 import dev.ordo.broadcast.DeliveryListener;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.statemachine.DecodedEntry;
@@ -203,7 +203,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         List<Entry> unpublishedEntries = new ArrayList<>();
         long publishDeadlineNanos = 0;
         while (!isClosed) {
-            UniformBatch batch = Uninterruptibles.takeUninterruptibly(applyQueue);
+            UniformBatch batch = takeBatch();
             for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
                 Slot slot = batch.slots().get(index);
                 if (!unpublishedEntries.isEmpty() && !slot.decoded().isDone()) {
@@ -222,6 +222,15 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 }
             }
         }
+    }
+
+    /** The store hands rows to the disk only when it publishes, so a stalled order must not end the publications. */
+    private UniformBatch takeBatch() {
+        List<UniformBatch> batches = new ArrayList<>(1);
+        while (Queues.drainUninterruptibly(applyQueue, batches, 1, 1, TimeUnit.SECONDS) == 0) {
+            store.getWriter().publish();
+        }
+        return batches.getFirst();
     }
 
     private void publishEntries(List<Entry> entries, long queueDelayNanos) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.HdrHistogram.Recorder;
 
 /** Passes the requests of the engine and of recovery to the protocol thread, and times this site's submissions. */
 final class SiteCluster implements Cluster, RecoveryHost {
@@ -29,6 +30,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
     /** When the latest payloads were submitted, by their counter. */
     private final AtomicLongArray submissionNanos = new AtomicLongArray(TIMED_SUBMISSION_COUNT);
 
+    private final Recorder commitNanos = new Recorder(2);
     private volatile long incarnation;
 
     SiteCluster(
@@ -65,7 +67,9 @@ final class SiteCluster implements Cluster, RecoveryHost {
             if (entry.body() instanceof Payload payload
                     && payload.originSiteId() == siteId
                     && payload.incarnation() == incarnation) {
-                metrics.recordCommit(System.nanoTime() - submissionNanos.get(getSubmissionIndex(payload.counter())));
+                long latencyNanos = System.nanoTime() - submissionNanos.get(getSubmissionIndex(payload.counter()));
+                metrics.recordCommit(latencyNanos);
+                commitNanos.recordValue(Math.max(0, latencyNanos));
             }
         }
     }
@@ -105,6 +109,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     @Override
     public BroadcastStatus getBroadcastStatus() {
         return protocolThread.getStatus();
+    }
+
+    @Override
+    public long takeCommitLatencyNanos() {
+        return commitNanos.getIntervalHistogram().getValueAtPercentile(90);
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.AdminServer;
+import dev.ordo.server.status.FileMetrics;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.storage.StorageException;
@@ -67,6 +68,11 @@ public final class SiteServer implements AutoCloseable {
     }
 
     private void startAdminServer() throws IOException {
+        FileMetrics.registerMetrics(
+                metrics.getRegistry(),
+                directory.getPath().toFile(),
+                new StoreDirectories(directory.getPath()).getDiscarded().toFile(),
+                configuration.getSecurityFiles().readExpiry());
         AdminServer adminServer = new AdminServer(
                 configuration.getAdminListenAddress(),
                 configuration.getSecurityFiles(),

@@ -10,6 +10,7 @@ import dev.ordo.recovery.VerificationReport.SiteResult;
 import dev.ordo.recovery.VerificationReport.Verdict;
 import dev.ordo.server.SiteServer;
 import dev.ordo.server.TestSites;
+import dev.ordo.server.config.CertificateRotation;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -29,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -154,6 +156,52 @@ class AdministrationTest {
 
         sites.startAll();
         assertThat(listSeats(sites.getConfiguration(1))).isEqualTo("1");
+    }
+
+    @Test
+    void staleBackupHasTheLastCommitWithoutAMajority() throws Exception {
+        startSites(2);
+        sites.stopSite(2);
+
+        execute(sites.getConfiguration(1), "SET ordo.read_mode = stale", "SELECT ordo_backup_stale('last')");
+
+        assertThat(listSeats(restoreCluster(Backup.openVerified(directory.resolve("site-1/backups/last")))))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void resetsAPasswordAtAllSitesAfterTheCertificatesAreRotated() throws Exception {
+        startSites(2);
+        execute(sites.getConfiguration(1), "CREATE USER \"night shift\" PASSWORD 'lost'");
+        CertificateRotation.writeSteps(
+                sites.getConfiguration(1), directory.resolve("authority"), directory.resolve("rotation"));
+        for (int step = 1; step <= 3; step++) {
+            for (int siteId = 1; siteId <= 2; siteId++) {
+                sites.stopSite(siteId);
+                for (Path file :
+                        CheckpointFile.listDirectory(directory.resolve("rotation/step-" + step + "/site-" + siteId))) {
+                    Files.copy(
+                            file,
+                            sites.getConfiguration(siteId)
+                                    .getSecurityFiles()
+                                    .directory()
+                                    .resolve(file.getFileName()),
+                            StandardCopyOption.REPLACE_EXISTING);
+                }
+                sites.startAll();
+            }
+        }
+
+        PasswordReset.writeRequest(sites.getConfiguration(1), "night shift", "new");
+
+        String url = "jdbc:postgresql://127.0.0.1:%d/ordo?sslmode=verify-full&sslrootcert=%s"
+                .formatted(
+                        sites.getConfiguration(2).getLocalSite().clientPort(),
+                        directory.resolve("rotation/authority/ca.crt"));
+        await().atMost(TestSites.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() ->
+                        DriverManager.getConnection(url, "night shift", "new").close());
     }
 
     @Test

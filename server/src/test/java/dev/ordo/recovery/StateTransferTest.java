@@ -286,6 +286,11 @@ class StateTransferTest {
         }
 
         @Override
+        public long takeCommitLatencyNanos() {
+            return 0;
+        }
+
+        @Override
         public void beginStateTransfer(OrderState checkpoint) {
             assertThat(checkpoint.getSeqno()).isEqualTo(TestStores.ENTRY_COUNT);
             beginCount.incrementAndGet();

@@ -31,6 +31,9 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection;
 
+    @Option(names = "--stale", description = "Needs no majority, and takes the commits that the site has applied.")
+    boolean isStale;
+
     @Option(
             names = "--config",
             paramLabel = "FILE",
@@ -46,7 +49,10 @@ public final class BackupCommand implements Callable<Integer> {
         Backup.Summary summary = configurationFile != null
                 ? OfflineSite.createBackup(SiteConfiguration.load(configurationFile), Path.of(name))
                         .getSummary()
-                : new ObjectMapper().readValue(connection.callFunction("ordo_backup", name), Backup.Summary.class);
+                : new ObjectMapper()
+                        .readValue(
+                                connection.callFunction(isStale ? "ordo_backup_stale" : "ordo_backup", name),
+                                Backup.Summary.class);
         specification.commandLine().getOut().println("Created " + summary.format());
         return 0;
     }

@@ -1,6 +1,8 @@
 package dev.ordo.cli.recovery;
 
 import dev.ordo.recovery.OfflineSite;
+import dev.ordo.recovery.PasswordReset;
+import dev.ordo.server.config.CertificateRotation;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code ordo site}. */
-@Command(name = "site", description = "Adds, replaces and removes sites of a running cluster.")
+@Command(name = "site", description = "Adds, replaces, removes and repairs sites.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class SiteCommand {
     @Spec
@@ -101,6 +103,61 @@ public final class SiteCommand {
             throws IOException {
         OfflineSite.keepStore(SiteConfiguration.load(configurationFile));
         printLine("The site keeps its store. Start it, and run `ordo verify`.");
+    }
+
+    @Command(
+            name = "reset-password",
+            description = {
+                "Sets a user's password at all sites to ORDO_PASSWORD, without a login.",
+                "Run it on a site's machine. It takes effect once that site is active."
+            })
+    void resetPassword(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = "The site's ordo.conf.")
+                    Path configurationFile,
+            @Option(
+                            names = "--user",
+                            paramLabel = "NAME",
+                            defaultValue = "ordo",
+                            description = "The user (default: ordo).")
+                    String userName)
+            throws IOException {
+        String password = System.getenv("ORDO_PASSWORD");
+        if (password == null) {
+            throw new IllegalArgumentException("set ORDO_PASSWORD to the new password");
+        }
+        PasswordReset.writeRequest(SiteConfiguration.load(configurationFile), userName, password);
+        printLine("The site changes the password as soon as it is active, and logs the result.");
+    }
+
+    @Command(
+            name = "rotate-certificates",
+            description = "Writes a new authority and new keys for all sites, to install in three rolling restarts.")
+    void rotateCertificates(
+            @Option(
+                            names = "--member-config",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "An ordo.conf that lists all current sites.")
+                    Path memberConfigurationFile,
+            @Option(
+                            names = "--authority",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "A directory with the current ca.crt. The key is not needed.")
+                    Path authorityDirectory,
+            @Option(
+                            names = "--output-dir",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "A new directory for the files.")
+                    Path outputDirectory)
+            throws IOException {
+        CertificateRotation.writeSteps(
+                SiteConfiguration.load(memberConfigurationFile), authorityDirectory, outputDirectory);
+        printLine("""
+      Wrote %s. Give clients step-1/site-*/ca.crt, which trusts both authorities.
+      For step 1, 2 and 3: at one site at a time, copy step-K/site-N/* into its tls directory and restart it.
+      Finish a step at all sites before the next. Keep the directory authority, and delete the rest afterwards.""".formatted(outputDirectory));
     }
 
     /** The cluster goes first: it checks the address, and repeating an addition has no effect. */

@@ -1,12 +1,18 @@
 package dev.ordo.server.config;
 
+import com.google.common.collect.Comparators;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -36,6 +42,24 @@ public record SecurityFiles(Path directory) {
         return SslContextBuilder.forServer(
                         getSiteCertificate().toFile(), getSiteKey().toFile())
                 .build();
+    }
+
+    /** Returns when the site's certificate expires, or the last trusted authority's if that is earlier. */
+    public Instant readExpiry() throws IOException {
+        return Comparators.min(readLatestExpiry(getSiteCertificate()), readLatestExpiry(getAuthorityCertificate()));
+    }
+
+    private static Instant readLatestExpiry(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                    .map(certificate ->
+                            ((X509Certificate) certificate).getNotAfter().toInstant())
+                    .max(Instant::compareTo)
+                    .orElseThrow(() -> new CertificateException("it is empty"));
+        } catch (CertificateException exception) {
+            throw new IOException(
+                    "%s holds no valid certificate: %s".formatted(file, exception.getMessage()), exception);
+        }
     }
 
     public String readMonitorPassword() throws IOException {

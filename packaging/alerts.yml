@@ -1,0 +1,88 @@
+# Prometheus alert rules. They assume the job name "ordo"; docs/operations.md has the scrape configuration.
+groups:
+  - name: ordo
+    rules:
+      - alert: OrdoSiteDown
+        expr: up{job="ordo"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: OrdoSiteNotReady
+        expr: ordo_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve; run ordo status there."
+      - alert: OrdoMajorityAtRisk
+        expr: 2 * (count by (instance) (ordo_site_state{state!="active"}) + 1) >= count by (instance) (ordo_site_state)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sees no active site beyond a majority."
+      - alert: OrdoCommitsSlow
+        expr: histogram_quantile(0.99, rate(ordo_commit_duration_seconds_bucket[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The commit p99 at {{ $labels.instance }} is above 500 ms."
+      - alert: OrdoSequencerUnstable
+        expr: increase(ordo_view_changes_total[15m]) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The sequencer changes often; the log of {{ $labels.instance }} explains each change."
+      - alert: OrdoOverloaded
+        expr: rate(ordo_overload_refusals_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses updates as overload."
+      - alert: OrdoAbortsFrequent
+        expr: rate(ordo_transactions_aborted_total[5m]) > 1 + 0.1 * (rate(ordo_transactions_certified_total[5m]) + rate(ordo_transactions_replayed_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Many transactions abort; see ordo_hot_rows."
+      - alert: OrdoLogSyncSlow
+        expr: histogram_quantile(0.99, rate(ordo_log_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is slow."
+      - alert: OrdoDiskFilling
+        expr: ordo_disk_free_bytes < 0.2 * ordo_disk_size_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has under 20% free."
+      - alert: OrdoDiskFullSoon
+        expr: predict_linear(ordo_disk_free_bytes[1h], 4 * 3600) < 2^30
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} will refuse updates for lack of disk space within 4 hours."
+      - alert: OrdoStoreDiscarded
+        expr: ordo_discarded_stores > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has replaced damaged, differing or lost rows; see its log and data/discarded."
+      - alert: OrdoCertificateExpiring
+        expr: ordo_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 60 days."
+      - alert: OrdoPeerRefused
+        expr: rate(ordo_peer_refusals_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a peer with a foreign certificate or a duplicate site id."
+      - alert: OrdoLoginsFailing
+        expr: rate(ordo_authentication_failures_total[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Logins fail at {{ $labels.instance }}."
