@@ -55,7 +55,8 @@ final class TransferPacer {
             share = INITIAL_SHARE;
             congestedShare = 0;
         } else if (latencyNanos == 0 || latencyNanos <= computeLimitNanos()) {
-            boolean isNearCongestion = Math.abs(share - congestedShare) < congestedShare / 10;
+            boolean isNearCongestion =
+                    congestedShare > MIN_SHARE && Math.abs(share - congestedShare) < congestedShare / 10;
             share = Math.min(1, share * (isNearCongestion ? CAREFUL_INCREASE_FACTOR : INCREASE_FACTOR));
         } else {
             double factor = latencyNanos > 2 * computeLimitNanos() ? STEEP_DECREASE_FACTOR : DECREASE_FACTOR;
