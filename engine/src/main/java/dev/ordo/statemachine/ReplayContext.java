@@ -4,7 +4,9 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
@@ -26,8 +28,11 @@ final class ReplayContext implements ExecutionContext {
     /** About a million small expression nodes, or 32 MiB of values processed. */
     private static final long MAX_WORK_UNITS = 32 << 20;
 
+    private static final long ROW_COST = 500;
+
     private final long transactionTimestamp;
     private final int clusterVersion;
+    private final EntryBudget budget;
     private final WorkBudget workBudget = new WorkBudget(MAX_WORK_UNITS);
     private StatementDefinition.@Nullable Fields definition;
     private long[] capturedValues = {};
@@ -38,7 +43,8 @@ final class ReplayContext implements ExecutionContext {
     private final DeferredConstraints deferredConstraints = new DeferredConstraints();
     private long chargedRowCount;
 
-    ReplayContext(long transactionTimestamp, int clusterVersion) {
+    ReplayContext(long transactionTimestamp, int clusterVersion, EntryBudget budget) {
+        this.budget = budget;
         this.clusterVersion = clusterVersion;
 
         this.transactionTimestamp = transactionTimestamp;
@@ -138,6 +144,7 @@ final class ReplayContext implements ExecutionContext {
         if (chargedRowCount > Replayer.MAX_ROW_COUNT) {
             throw new Abort("replay exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT);
         }
+        chargeCost(rowCount * ROW_COST);
     }
 
     @Override
@@ -148,6 +155,23 @@ final class ReplayContext implements ExecutionContext {
     @Override
     public boolean isReplay() {
         return true;
+    }
+
+    @Override
+    public void denyReplay(String construct) {
+        throw ReplayDeniedException.forConstruct(construct);
+    }
+
+    @Override
+    public void chargeCost(long cost) {
+        if (clusterVersion >= Replayer.SUBSET_CLUSTER_VERSION) {
+            budget.chargeCost(cost);
+        }
+    }
+
+    @Override
+    public PlanningLedger getPlanningLedger() {
+        return budget.getPlanningLedger();
     }
 
     @Override

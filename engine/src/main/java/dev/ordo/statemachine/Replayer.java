@@ -3,7 +3,9 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
@@ -14,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,8 +32,11 @@ public final class Replayer {
     /** The budget of one transaction's replay, in rows read or written. */
     public static final int MAX_ROW_COUNT = 10_000;
 
-    /** The budget of one transaction's replay in bytes read, and in bytes written. */
-    private static final int MAX_BYTE_COUNT = 4 << 20;
+    /** The first cluster version at which every site restricts replay to the subset and to its costs. */
+    static final int SUBSET_CLUSTER_VERSION = 3;
+
+    /** The first cluster version at which the subset has its present results. */
+    private static final int MIN_CLUSTER_VERSION = 2;
 
     /** The outcome of a replay, and the writes to apply, which are empty unless it is {@link Outcome.Replayed}. */
     public record Result(Outcome outcome, List<Write> writes) {}
@@ -50,15 +56,54 @@ public final class Replayer {
     }
 
     /**
-     * Replays commit on state, which it does not modify. Thread-safe.
+     * Predicts the replay of commit on state, which it does not modify. Thread-safe.
      *
      * @param changedReads by step: its first read that has changed in state, or null. At least one is not null
      */
     public Result replay(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, ReadMode mode) {
-        Execution execution = new Execution(commit, new ReplayTransaction(state, mode));
+        return replay(commit, changedReads, state, mode, new EntryBudget(1), _ -> {});
+    }
+
+    /** Decides commit on the apply thread. It stops the site if a site of an earlier release may have decided otherwise. */
+    Result decide(Message.Commit commit, @Nullable Read[] changedReads, StoreReader state, EntryBudget budget) {
+        requireClusterVersion(MIN_CLUSTER_VERSION, "the results of SQL have changed");
+        return replay(
+                commit,
+                changedReads,
+                state,
+                ReadMode.BLOCKING,
+                budget,
+                reason -> requireClusterVersion(SUBSET_CLUSTER_VERSION, reason));
+    }
+
+    private void requireClusterVersion(int minVersion, String reason) {
+        if (clusterVersion.getAsInt() < minVersion) {
+            throw new IllegalStateException(
+                    ("cannot replay a transaction as the release of clusterVersion=%d does: %s. Upgrade step: run the previous"
+                                    + " release at this site until it is current, call ordo_set_replay(false), upgrade all sites,"
+                                    + " then call ordo_set_replay(true)")
+                            .formatted(clusterVersion.getAsInt(), reason));
+        }
+    }
+
+    private Result replay(
+            Message.Commit commit,
+            @Nullable Read[] changedReads,
+            StoreReader state,
+            ReadMode mode,
+            EntryBudget budget,
+            Consumer<String> denialListener) {
+        budget.beginReplay();
+        ReplayContext context = new ReplayContext(commit.timestamp(), clusterVersion.getAsInt(), budget);
+        ReplayTransaction transaction = new ReplayTransaction(state, mode, commit, context);
+        Execution execution = new Execution(commit, transaction, context);
+        execution.conflictKey = findFirstKey(changedReads);
         try {
             Outcome outcome = execution.replaySteps(changedReads);
             return new Result(outcome, execution.transaction.getWrites(0, execution.transaction.getWriteCount()));
+        } catch (ReplayDeniedException e) {
+            denialListener.accept(String.valueOf(e.getMessage()));
+            return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
         } catch (ReplayContext.Abort e) {
             return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
         } catch (SqlException e) {
@@ -66,16 +111,31 @@ public final class Replayer {
         } catch (StorageException | WouldBlockException | SnapshotExpiredException e) {
             throw e;
         } catch (RuntimeException e) {
-            LOGGER.error("replay failed inside the executor, so the transaction is aborted", e);
-            return new Result(execution.createConflict("replay failed with an internal error"), List.of());
+            LOGGER.error("replay failed inside the executor, so this site aborts the transaction", e);
+            // The cause may be local. The others then commit, and the comparison of digests stops this site.
+            return new Result(
+                    new Outcome.Failed(new SqlException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the outcome of the transaction is unknown: its replay failed with an internal error")),
+                    List.of());
         } finally {
-            execution.transaction.closeCursors(0);
+            transaction.endReplay();
         }
+    }
+
+    private static byte[] findFirstKey(@Nullable Read[] changedReads) {
+        for (Read read : changedReads) {
+            if (read != null) {
+                return read.key();
+            }
+        }
+        throw new IllegalArgumentException("changedReads has no read");
     }
 
     /** The oracle: executes a certified transaction again, and throws unless its writes and results are the same. */
     void verify(Message.Commit commit, StoreReader state) {
-        Execution execution = new Execution(commit, new BufferedTransaction(state, ReadMode.BLOCKING));
+        Execution execution =
+                new Execution(commit, new BufferedTransaction(state, ReadMode.BLOCKING), createOracleContext(commit));
         for (Step step : commit.steps()) {
             Invocation invocation = step.invocation();
             StatementDefinition definition = invocation == null ? null : findDefinition(invocation);
@@ -85,9 +145,14 @@ public final class Replayer {
             }
             String text = definition.getFields().text();
             int firstWriteIndex = execution.transaction.getWriteCount();
-            execution.context = new ReplayContext(commit.timestamp(), clusterVersion.getAsInt());
+            execution.context = createOracleContext(commit);
             try {
                 execution.executeStep(invocation);
+            } catch (ReplayDeniedException _) {
+                execution.transaction.closeCursors(0);
+                execution.transaction.rollbackToSavepoint(firstWriteIndex);
+                step.writes().forEach(execution.transaction::append);
+                continue;
             } catch (ReplayContext.Abort | SqlException e) {
                 throw new AssertionError("a certified statement fails in replay: " + text, e);
             }
@@ -99,6 +164,10 @@ public final class Replayer {
         }
     }
 
+    private ReplayContext createOracleContext(Message.Commit commit) {
+        return new ReplayContext(commit.timestamp(), clusterVersion.getAsInt(), new EntryBudget(1));
+    }
+
     private static byte[] encodeWrites(List<Write> writes) {
         return new Step(null, List.of(), writes).encode();
     }
@@ -106,33 +175,6 @@ public final class Replayer {
     private @Nullable StatementDefinition findDefinition(Invocation invocation) {
         StatementDefinition inline = invocation.inlineDefinition();
         return inline != null ? inline : dictionary.findDefinition(invocation.definitionId());
-    }
-
-    /** A write buffer that enforces the replay budget. */
-    private static final class ReplayTransaction extends BufferedTransaction {
-        private long readByteCount;
-
-        ReplayTransaction(StoreReader state, ReadMode mode) {
-            super(state, mode);
-        }
-
-        @Override
-        protected void checkValueRead(int byteCount) {
-            readByteCount += byteCount;
-            if (readByteCount > MAX_BYTE_COUNT) {
-                throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
-            }
-        }
-
-        @Override
-        protected void checkWrite(Write write) {
-            if (write.isStructural()) {
-                throw new ReplayContext.Abort("replay cannot change the schema");
-            }
-            if (getWriteByteCount() + write.getByteCount() > MAX_BYTE_COUNT) {
-                throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
-            }
-        }
     }
 
     /** The state of one replay. */
@@ -147,10 +189,10 @@ public final class Replayer {
         /** The key of the read that caused the current step's execution. */
         byte @Nullable [] conflictKey;
 
-        Execution(Message.Commit commit, BufferedTransaction transaction) {
+        Execution(Message.Commit commit, BufferedTransaction transaction, ReplayContext context) {
             this.commit = commit;
             this.transaction = transaction;
-            this.context = new ReplayContext(commit.timestamp(), clusterVersion.getAsInt());
+            this.context = context;
         }
 
         Outcome replaySteps(@Nullable Read[] changedReads) {

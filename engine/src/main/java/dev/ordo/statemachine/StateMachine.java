@@ -150,6 +150,7 @@ public final class StateMachine {
         switch (entry.getEntry().body()) {
             case Payload payload -> {
                 List<Message> messages = entry.getMessages();
+                transactions.beginEntry(messages.size());
                 for (int index = 0; index < messages.size(); index++) {
                     entry.setOutcome(index, applyMessage(payload.originSiteId(), messages.get(index)));
                 }

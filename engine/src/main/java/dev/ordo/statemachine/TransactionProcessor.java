@@ -2,7 +2,6 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,7 @@ final class TransactionProcessor {
     private final Certifier certifier;
     private final Replayer replayer;
     private final boolean isOracleEnabled;
+    private EntryBudget budget = new EntryBudget(1);
 
     TransactionProcessor(
             StoreWriter writer,
@@ -28,6 +28,10 @@ final class TransactionProcessor {
         this.certifier = new Certifier(writer);
         this.replayer = replayer;
         this.isOracleEnabled = isOracleEnabled;
+    }
+
+    void beginEntry(int messageCount) {
+        budget = new EntryBudget(messageCount);
     }
 
     Outcome process(int originSiteId, Message.Commit commit) {
@@ -83,7 +87,7 @@ final class TransactionProcessor {
     }
 
     private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
-        Replayer.Result result = replayer.replay(commit, changedReads, writer, ReadMode.BLOCKING);
+        Replayer.Result result = replayer.decide(commit, changedReads, writer, budget);
         // The digest covers a certified write set through the payload. A replayed one is computed here.
         for (Write write : result.writes()) {
             byte[] value = write.value();

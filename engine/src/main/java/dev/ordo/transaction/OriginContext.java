@@ -342,6 +342,11 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public void denyReplay(String construct) {
+        isReplayable = false;
+    }
+
+    @Override
     public void reserveMemory(long byteCount) {
         isReplayable = false;
         if (!connection.site.memory.tryReserve(byteCount)) {

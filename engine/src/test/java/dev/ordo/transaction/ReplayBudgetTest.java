@@ -44,14 +44,14 @@ class ReplayBudgetTest {
     void chargesWorkOnLargeValues(String aggregate) {
         executeWithConflict(aggregate);
 
-        assertThat(catchError(client::commit).detail()).contains("maxWorkUnits");
+        assertThat(catchError(client::commit).detail()).contains("maxEstimatedMicros");
     }
 
     @Test
     void chargesLargeExpression() {
         executeWithConflict("count(CASE" + " WHEN i < 0 THEN 1".repeat(500) + " END)");
 
-        assertThat(catchError(client::commit).detail()).contains("maxWorkUnits");
+        assertThat(catchError(client::commit).detail()).contains("maxEstimatedMicros");
     }
 
     @ParameterizedTest

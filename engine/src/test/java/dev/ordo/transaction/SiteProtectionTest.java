@@ -69,13 +69,16 @@ class SiteProtectionTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"ln(i::numeric(1000, 990)) | maxRowCount", "(1e60000 + i) / (1e50000 + 7) | maxWorkUnits"})
+            value = {
+                "ln(i::numeric(1000, 990)) | does not support ln(numeric)",
+                "(1e900 + i) / (1e500 + 7) | exceeds maxEstimatedMicros"
+            })
     void chargesExpensiveFunctionsToReplayBudget(String expression, String expectedLimit) {
         client.executeHeld("UPDATE counters SET value = (SELECT count(%s) FROM generate_series(1, value) i)"
                 .formatted(expression));
         otherClient.run("UPDATE counters SET value = 500");
 
-        assertThat(catchError(client::commit).detail()).contains("replay exceeds " + expectedLimit);
+        assertThat(catchError(client::commit).detail()).contains("replay " + expectedLimit);
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
+import dev.ordo.sql.replay.PlanningLedger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,9 @@ public interface ExecutionContext extends FunctionContext {
      */
     void chargeRows(int rowCount);
 
-    /** Returns whether this is a replay, which runs only a subset of SQL and charges all of its work. */
-    default boolean isReplay() {
-        return false;
+    /** Returns the ledger of a replay, or null in a first execution. */
+    default @Nullable PlanningLedger getPlanningLedger() {
+        return null;
     }
 
     /** Returns the version that all sites implement. It gates new catalog fields and changes of the replayable subset. */

@@ -85,6 +85,10 @@ final class CachedStatement implements PreparedSql {
         return getPlan(execution).execute(parameters, execution);
     }
 
+    int getPlanningStepCount() {
+        return version.plan().getPlanningStepCount();
+    }
+
     /** Returns the most recent plan if it is valid for execution, else null. */
     @Nullable
     StatementPlan findValidPlan(Execution execution) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans statements, and keeps the plans of the most recently used versions of the catalog. */
 final class PlanCache implements StatementRunner {
-    private static final int MAX_CATALOG_COUNT = 4;
+    private static final int MAX_CATALOG_COUNT = 6;
 
     /** The bound on the cached plans of one catalog, in characters of text; a plan takes about 30 bytes for each. */
     private static final int MAX_WEIGHT = 1 << 20;
@@ -137,6 +137,18 @@ final class PlanCache implements StatementRunner {
     }
 
     CachedStatement getStatement(String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
+        return execution.isReplay()
+                ? execution.chargePlanning(
+                        text,
+                        declaredTypes,
+                        text.length(),
+                        () -> loadStatement(text, declaredTypes, execution),
+                        CachedStatement::getPlanningStepCount)
+                : loadStatement(text, declaredTypes, execution);
+    }
+
+    private CachedStatement loadStatement(
+            String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
         Generation generation = getGeneration(execution);
         CachedStatement statement = generation.statements.getIfPresent(
                 new Key(text, declaredTypes, execution.getRoleName(), execution.getSearchPath()));
@@ -267,15 +279,21 @@ final class PlanCache implements StatementRunner {
     @Override
     public @Nullable Object callRoutine(
             Routine routine, SqlType resultType, @Nullable Object[] arguments, Execution execution) {
+        return execution
+                .chargePlanning(
+                        routine.oid(), routine, routine.body().length(), () -> loadRoutine(routine, execution), _ -> 0)
+                .call(resultType, arguments, execution);
+    }
+
+    private CompiledRoutine loadRoutine(Routine routine, Execution execution) {
         Catalog catalog = execution.getCatalog();
         // The calling statement may have replaced or dropped the routine since it was planned.
-        CompiledRoutine compiled = routine.equals(catalog.findObject(routine.oid()))
+        return routine.equals(catalog.findObject(routine.oid()))
                 ? getGeneration(execution)
                         .routines
                         .get(
                                 new RoutineKey(routine.oid(), execution.getRoleName(), execution.getSearchPath()),
                                 _ -> new CompiledRoutine(routine, catalog, this::plan))
                 : new CompiledRoutine(routine, catalog, this::plan);
-        return compiled.call(resultType, arguments, execution);
     }
 }

@@ -6,6 +6,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
+import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
@@ -106,6 +107,7 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
                 @Nullable Object[] values = new Object[literals.size()];
                 for (int i = 0; i < values.length; i++) {
+                    ValueCosts.chargeCast(literals.get(i), Types.TEXT, parameterTypes.get(i), execution);
                     values[i] = TextFormat.parse(parameterTypes.get(i), literals.get(i), execution);
                 }
                 return templatePlan.execute(values, execution);

@@ -37,6 +37,7 @@ final class UtilityPlans {
     record Ddl(DdlStatement statement, SqlEngine engine) implements Command {
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            execution.denyReplay("DDL");
             execution.checkWriteAllowed("DDL");
             String tag = DdlExecutor.execute(
                     statement,
@@ -79,6 +80,7 @@ final class UtilityPlans {
     record SetConstraints(SessionStatement.SetConstraints statement, SqlEngine engine) implements SessionCommand {
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            execution.denyReplay("SET CONSTRAINTS");
             execution.checkWriteAllowed("SET CONSTRAINTS");
             engine.setConstraintMode(statement, execution.getTransaction(), execution);
             return new CompletedResult("SET CONSTRAINTS");
@@ -98,6 +100,7 @@ final class UtilityPlans {
 
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+            execution.denyReplay("EXPLAIN");
             List<String> lines = plan.describe();
             if (isAnalyze) {
                 long startMicros = execution.getClockTimestamp();

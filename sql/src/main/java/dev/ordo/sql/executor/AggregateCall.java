@@ -18,7 +18,18 @@ public record AggregateCall(
         boolean isDistinct,
         List<Ordering> order,
         @Nullable Scalar filter,
-        int slot) {
+        int slot,
+        CallCost callCost) {
+    public AggregateCall(
+            ResolvedFunction function,
+            List<Scalar> arguments,
+            boolean isDistinct,
+            List<Ordering> order,
+            @Nullable Scalar filter,
+            int slot) {
+        this(function, arguments, isDistinct, order, filter, slot, CallCost.of(function));
+    }
+
     /** Returns whether other computes the same value. */
     public boolean isEquivalent(AggregateCall other) {
         return function.definition().equals(other.function.definition())
@@ -59,6 +70,7 @@ public record AggregateCall(
             for (int i = 0; i < values.length; i++) {
                 values[i] = arguments.get(i).evaluate(frame);
             }
+            callCost.chargeCall(values, frame.execution);
             if (heldRows == null) {
                 accumulator.add(frame.execution, values);
                 if (isGrowing) {

@@ -4,6 +4,7 @@ import dev.ordo.sql.function.FunctionBody;
 import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.replay.FunctionCost;
 import dev.ordo.sql.type.TypeKind;
 import java.math.BigDecimal;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Call extends Scalar {
     private final boolean mayBeLarge;
     private final boolean hasStringArgument;
     private final boolean isAccessor;
+    private final CallCost callCost;
 
     public Call(ResolvedFunction function, List<Scalar> arguments) {
         super(
@@ -42,7 +44,11 @@ public final class Call extends Scalar {
         this.isAccessor = ACCESSOR_NAMES.contains(getName())
                 && !(body instanceof RoutineBody)
                 && arguments.getFirst().getType().kind() != TypeKind.JSON;
-        this.binaryBody = body instanceof FunctionBody.Binary binary && isStrict ? binary : null;
+        this.callCost = CallCost.of(function);
+        this.binaryBody =
+                body instanceof FunctionBody.Binary binary && isStrict && callCost.cost() == FunctionCost.OPERANDS
+                        ? binary
+                        : null;
     }
 
     private static int getSchemaOid(ResolvedFunction function) {
@@ -85,6 +91,9 @@ public final class Call extends Scalar {
         for (int i = 0; i < arguments.length; i++) {
             arguments[i] = evaluateOperand(i, frame);
         }
+        if (body instanceof FunctionBody.Binary && isStrict && hasNull(arguments)) {
+            return null;
+        }
         for (int i = 0; hasStringArgument && i < arguments.length; i++) {
             frame.execution.chargeWork(estimateWork(arguments[i]));
         }
@@ -109,7 +118,11 @@ public final class Call extends Scalar {
 
     /** Calls the function on arguments. */
     public @Nullable Object apply(FunctionContext context, @Nullable Object[] arguments) {
-        return isStrict && hasNull(arguments) ? null : body.apply(context, arguments);
+        if (isStrict && hasNull(arguments)) {
+            return null;
+        }
+        callCost.chargeCall(arguments, context);
+        return body.apply(context, arguments);
     }
 
     static boolean hasNull(@Nullable Object[] values) {

@@ -4,14 +4,16 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The context of computations that cannot depend on a session, such as the folding of immutable functions. */
 public final class ConstantContext implements FunctionContext {
-    public static final ConstantContext INSTANCE = new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE);
+    public static final ConstantContext INSTANCE = new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null);
 
     private static final SqlTimeZone OTHER_TIME_ZONE = SqlTimeZone.ofOffset(-43_020);
     private static final int MAX_VALUE_BYTES = 1 << 20;
+    private static final long MAX_FOLDING_COST = 1_000_000;
 
     /** A smaller charge is in proportion to the statement's text, so it needs no budget. */
     private static final int FREE_UNITS = 512;
@@ -20,7 +22,15 @@ public final class ConstantContext implements FunctionContext {
     private final @Nullable WorkBudget budget;
     private final long maxResultBytes;
 
-    private ConstantContext(SqlTimeZone timeZone, @Nullable WorkBudget budget, long maxResultBytes) {
+    /** Receives the costs of a folding for replay; null for any other computation. */
+    private final @Nullable LongConsumer costAccount;
+
+    private ConstantContext(
+            SqlTimeZone timeZone,
+            @Nullable WorkBudget budget,
+            long maxResultBytes,
+            @Nullable LongConsumer costAccount) {
+        this.costAccount = costAccount;
         this.timeZone = timeZone;
         this.budget = budget;
         this.maxResultBytes = maxResultBytes;
@@ -30,13 +40,38 @@ public final class ConstantContext implements FunctionContext {
      * Creates the context of one folding. It raises 0A000, which leaves the expression to the execution, past budget or
      * for a result that is more than 1 MiB larger than allowedResultBytes.
      */
-    public static ConstantContext createForFolding(WorkBudget budget, long allowedResultBytes) {
-        return new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES);
+    public static ConstantContext createForFolding(
+            WorkBudget budget, long allowedResultBytes, @Nullable LongConsumer costAccount) {
+        return new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, costAccount);
     }
 
     /** A result that differs between this context and the returned one depends on the time zone. */
     public ConstantContext withOtherTimeZone() {
-        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes);
+        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount);
+    }
+
+    @Override
+    public boolean isReplay() {
+        return costAccount != null;
+    }
+
+    /** Leaves construct to the execution, which may never reach it. */
+    @Override
+    public void denyReplay(String construct) {
+        if (isReplay()) {
+            throw SqlException.unsupported(construct + " in a constant");
+        }
+    }
+
+    @Override
+    public void chargeCost(long cost) {
+        if (costAccount == null) {
+            return;
+        }
+        if (cost > MAX_FOLDING_COST) {
+            denyReplay("cost=" + cost);
+        }
+        costAccount.accept(cost);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor;
 
+import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -232,7 +233,11 @@ public final class Construct extends Scalar {
     public static Scalar createCast(Scalar operand, SqlType target, Cast cast) {
         return create("::" + target, target, List.of(operand), (operands, frame) -> {
             Object value = operands[0].evaluate(frame);
-            return value == null ? null : cast.apply(value, frame.execution);
+            if (value == null) {
+                return null;
+            }
+            ValueCosts.chargeCast(value, operands[0].getType(), target, frame.execution);
+            return cast.apply(value, frame.execution);
         });
     }
 

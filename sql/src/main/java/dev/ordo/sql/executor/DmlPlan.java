@@ -25,8 +25,11 @@ public record DmlPlan(
         boolean isModifying,
         int slotCount,
         int depth,
-        List<Subquery> subqueries)
+        List<Subquery> subqueries,
+        ReplayProfile replayProfile)
         implements StatementPlan {
+    private static final long START_COST = 200;
+
     /** How a statement affects the transaction. */
     public enum Effect {
         /** It only reads. */
@@ -47,6 +50,20 @@ public record DmlPlan(
         return effect == Effect.NONE;
     }
 
+    @Override
+    public int getPlanningStepCount() {
+        return replayProfile.planningStepCount();
+    }
+
+    private void chargeStart(Execution execution) {
+        String deniedConstruct = replayProfile.deniedConstruct();
+        if (deniedConstruct != null) {
+            execution.denyReplay(deniedConstruct);
+        }
+        execution.chargeCost(START_COST + slotCount);
+        execution.chargeDepth(depth);
+    }
+
     /** Returns whether the statement is {@code SELECT expression} and nothing else. */
     @SuppressWarnings("ReferenceEquality")
     public boolean isSimpleExpression() {
@@ -55,7 +72,7 @@ public record DmlPlan(
 
     /** Evaluates a plan that {@link #isSimpleExpression}. */
     public @Nullable Object evaluateExpression(@Nullable Object[] parameters, Execution execution) {
-        execution.chargeDepth(depth);
+        chargeStart(execution);
         try {
             return outputs[0].evaluate(
                     new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
@@ -66,7 +83,7 @@ public record DmlPlan(
 
     @Override
     public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
-        execution.chargeDepth(depth);
+        chargeStart(execution);
         if (effect == Effect.NONE) {
             return new QueryResult(new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
         }
@@ -87,7 +104,7 @@ public record DmlPlan(
 
     /** Runs the statement and returns its row count, but leaves its foreign key events to the caller. */
     long countRows(@Nullable Object[] parameters, Execution execution) {
-        execution.chargeDepth(depth);
+        chargeStart(execution);
         return runToCompletion(parameters, execution, null);
     }
 

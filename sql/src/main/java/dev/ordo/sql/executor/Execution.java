@@ -11,6 +11,8 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.replay.PlanningLedger;
+import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -20,6 +22,7 @@ import dev.ordo.sql.type.WorkBudget;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a top-level statement shares with the functions and statements that it invokes. */
@@ -27,6 +30,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
     public static final int MAX_DEPTH = 2000;
+
+    private static final int MAX_REPLAY_DEPTH = 400;
 
     private static final int RESERVATION_STEP_BYTES = 1 << 20;
 
@@ -197,6 +202,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
             throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
                     .withDetail("Nested calls and their plans exceed maxDepth=" + MAX_DEPTH + " levels.");
         }
+        if (depth + levelCount > MAX_REPLAY_DEPTH) {
+            denyReplay("calls nested deeper than maxDepth=" + MAX_REPLAY_DEPTH + " plan levels");
+        }
         depth += levelCount;
     }
 
@@ -254,6 +262,33 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public void denyReplay(String construct) {
+        context.denyReplay(construct);
+    }
+
+    @Override
+    public void chargeCost(long cost) {
+        if (isReplay) {
+            context.chargeCost(cost);
+        }
+    }
+
+    /** Returns the result of planner, and charges a replay for it; see {@link PlanningLedger#chargePlanning}. */
+    public <T> T chargePlanning(
+            Object key, Object variant, int textLength, Supplier<T> planner, ToIntFunction<T> stepCounter) {
+        PlanningLedger ledger = context.getPlanningLedger();
+        return ledger == null
+                ? planner.get()
+                : ledger.chargePlanning(
+                        List.of(key, getRoleName(), getSearchPath()),
+                        List.of(variant, catalog.getVersion()),
+                        textLength,
+                        this,
+                        planner,
+                        stepCounter);
+    }
+
+    @Override
     public void chargeBudget(long units) {
         context.chargeBudget(units);
     }
@@ -262,6 +297,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     void chargeValue(@Nullable Object value) {
         if (isReplay) {
             context.chargeBudget(WorkBudget.estimateWork(value));
+            context.chargeCost(ValueCosts.estimateCost(value));
         }
     }
 

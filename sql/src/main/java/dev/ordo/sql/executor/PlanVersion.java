@@ -17,7 +17,8 @@ public record PlanVersion(
 
     @SuppressWarnings("ReferenceEquality")
     public boolean isValidFor(Execution execution) {
-        return catalog == execution.getCatalog()
+        return (catalog == execution.getCatalog()
+                        || catalog.getVersion().equals(execution.getCatalog().getVersion()))
                 && clusterVersion == execution.getClusterVersion()
                 && roleName.equals(execution.getRoleName())
                 && searchPath.equals(execution.getSearchPath());

@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProjectSet(Operator input, List<SetCall> calls, int ordinalitySlot) implements Operator.Unary {
     /** A call of a set-returning function, whose values go to slot. */
-    public record SetCall(ResolvedFunction function, List<Scalar> arguments, int slot) {
+    public record SetCall(ResolvedFunction function, List<Scalar> arguments, int slot, CallCost callCost) {
+        public SetCall(ResolvedFunction function, List<Scalar> arguments, int slot) {
+            this(function, arguments, slot, CallCost.of(function));
+        }
+
         Iterator<@Nullable Object> iterate(Frame frame) {
             @Nullable Object[] values = frame.evaluateAll(arguments.toArray(new Scalar[0]));
             if (function.definition().isStrict() && Call.hasNull(values)) {
                 return Collections.emptyIterator();
             }
+            callCost.chargeCall(values, frame.execution);
             FunctionBody.SetReturning body = (FunctionBody.SetReturning) function.body();
             return RoutineBody.readsSnapshot(function)
                     ? frame.execution.runOnSnapshot(frame.reader, () -> body.iterate(frame.execution, values))

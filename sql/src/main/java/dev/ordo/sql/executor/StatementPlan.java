@@ -14,6 +14,11 @@ public interface StatementPlan {
     /** Returns whether the statement cannot write. */
     boolean isReadOnly();
 
+    /** Returns the steps that the planner took. */
+    default int getPlanningStepCount() {
+        return 0;
+    }
+
     /** Starts the statement. One that may write has completed on return. */
     StatementResult execute(@Nullable Object[] parameters, Execution execution);
 }

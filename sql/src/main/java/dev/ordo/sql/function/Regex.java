@@ -7,8 +7,6 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,22 +15,49 @@ import java.util.function.Consumer;
  *
  * @param size the number of atoms after the expansion of bounded repetitions; it bounds the work per character
  */
-record Regex(Pattern pattern, int size) {
-    private static final int MAX_SIZE = 1000;
-    private static final int MAX_GROUP_DEPTH = 50;
+public record Regex(Pattern pattern, int size) {
 
     /** Charged for each use, because whether the pattern is cached differs between sites. */
     private static final long COMPILATION_WORK_PER_ATOM = 64;
 
-    private static final java.util.regex.Pattern TOKEN = java.util.regex.Pattern.compile(
-            "\\\\.|\\[\\^?+\\]?+(?:\\[:\\w++:\\]|\\\\.|[^\\]]){0,200}+\\]|\\{(\\d{1,4})(?:,(\\d{0,4}))?\\}\\??|\\(\\?<?[=!]|[*+?]\\?|.",
-            java.util.regex.Pattern.DOTALL);
+    private static final long CASE_WORK_PER_TOKEN = 1 << 18;
+
+    private static final long SOURCE_CHARACTER_COST = 2000;
+    private static final long UNICODE_CLASS_COST = 300_000;
+    private static final long ATOM_COST = 1000;
+    private static final long MATCH_STEP_COST = 40;
+
+    private static final java.util.regex.Pattern NON_ASCII =
+            java.util.regex.Pattern.compile("[^\\x00-\\x7f]|\\\\[xpP0-7]");
+    private static final java.util.regex.Pattern INLINE_OPTIONS = java.util.regex.Pattern.compile("\\(\\?[^:]");
+    private static final java.util.regex.Pattern UNICODE_CLASS = java.util.regex.Pattern.compile("\\\\[wW]|\\[:");
+
     private static final Cache<List<String>, Regex> CACHE =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
 
+    /** Returns whether replay may search with source. */
+    public static boolean isReplayable(String source) {
+        return !NON_ASCII.matcher(source).find()
+                && !INLINE_OPTIONS.matcher(source).find();
+    }
+
+    /** Returns the most nanoseconds that compiling source and one search of textLength characters take. */
+    public static long estimateCost(String source, int textLength) {
+        return source.length() * SOURCE_CHARACTER_COST
+                + UNICODE_CLASS.matcher(source).results().count() * UNICODE_CLASS_COST
+                + RegexSyntax.parse(source).size() * (ATOM_COST + MATCH_STEP_COST * textLength);
+    }
+
     /** Compiles {@code source} with PostgreSQL's option letters, or raises 2201B, 0A000 or 54000. */
-    static Regex compile(String source, String options) {
-        return CACHE.get(List.of(source, options), _ -> translate(source, options));
+    static Regex compile(FunctionContext context, String source, String options) {
+        List<String> key = List.of(source, options);
+        Regex regex = CACHE.getIfPresent(key);
+        if (regex == null) {
+            // Compiled outside the cache's lock, for which the apply thread must not wait.
+            regex = translate(context, source, options);
+            CACHE.put(key, regex);
+        }
+        return regex;
     }
 
     /** Passes the first match, or every match if {@code isGlobal}, to {@code action}. Returns whether there was one. */
@@ -61,64 +86,23 @@ record Regex(Pattern pattern, int size) {
         return matchCount > 0;
     }
 
-    private static Regex translate(String source, String options) {
-        StringBuilder out = new StringBuilder();
-        Deque<Long> groupStarts = new ArrayDeque<>();
-        long size = 0;
-        long atomStart = 0;
-        boolean isLongestMatch = true;
-        for (java.util.regex.Matcher token = TOKEN.matcher(source); token.find(); ) {
-            String text = token.group();
-            isLongestMatch &= text.length() == 1 || !text.endsWith("?") || text.startsWith("\\");
-            if (token.group(1) != null) {
-                int count = Integer.parseInt(
-                        token.group(2) == null || token.group(2).isEmpty() ? token.group(1) : token.group(2));
-                size += (size - atomStart) * Math.max(0, count - 1);
-            } else if (text.equals("(")) {
-                groupStarts.push(size);
-            } else {
-                atomStart = text.equals(")") && !groupStarts.isEmpty() ? groupStarts.pop() : size;
-                size++;
-            }
-            if (size > MAX_SIZE || groupStarts.size() > MAX_GROUP_DEPTH) {
-                throw new SqlException(
-                        SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "regular expression exceeds " + MAX_SIZE + " atoms or " + MAX_GROUP_DEPTH + " nested groups");
-            }
-            out.append(translateToken(text));
+    private static Regex translate(FunctionContext context, String source, String options) {
+        RegexSyntax syntax = RegexSyntax.parse(source);
+        int flags = parseOptions(options + syntax.embeddedOptions())
+                | (syntax.hasReluctantQuantifier() ? 0 : Pattern.LONGEST_MATCH);
+        // RE2/J folds case by a mix of its own tables and the JDK's, and loops forever where they disagree.
+        boolean addsCases = (flags & Pattern.CASE_INSENSITIVE) != 0
+                && NON_ASCII.matcher(source).find();
+        if (addsCases) {
+            context.chargeWork(syntax.tokens().size() * CASE_WORK_PER_TOKEN);
+            flags &= ~Pattern.CASE_INSENSITIVE;
         }
         try {
-            return new Regex(
-                    Pattern.compile(
-                            out.toString(), parseOptions(options) | (isLongestMatch ? Pattern.LONGEST_MATCH : 0)),
-                    (int) size);
+            return new Regex(Pattern.compile(syntax.translate(addsCases), flags), syntax.size());
         } catch (PatternSyntaxException e) {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription(), e);
         }
-    }
-
-    private static String translateToken(String token) {
-        if (token.startsWith("(?") || token.matches("\\\\[1-9mMQ]")) {
-            throw SqlException.unsupported("the regular expression construct " + token);
-        }
-        if (token.startsWith("[")) {
-            return token.replace("[:alpha:]", "\\pL")
-                    .replace("[:alnum:]", "\\pL0-9")
-                    .replace("[:upper:]", "\\p{Lu}")
-                    .replace("[:lower:]", "\\p{Ll}")
-                    .replace("\\w", "\\pL0-9_");
-        }
-        return switch (token) {
-            case "\\y" -> "\\b";
-            case "\\Y" -> "\\B";
-            case "\\Z" -> "\\z";
-            case "\\b" -> "\\x08";
-            case "\\B" -> "\\\\";
-            case "\\w" -> "[\\pL0-9_]";
-            case "\\W" -> "[^\\pL0-9_]";
-            default -> token;
-        };
     }
 
     private static int parseOptions(String options) {

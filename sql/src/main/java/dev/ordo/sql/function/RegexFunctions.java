@@ -62,14 +62,15 @@ final class RegexFunctions {
     }
 
     private static boolean hasMatch(Call call, String options) {
-        return Regex.compile(call.getText(1), options).findMatches(call.context(), call.getText(0), false, _ -> {});
+        return Regex.compile(call.context(), call.getText(1), options)
+                .findMatches(call.context(), call.getText(0), false, _ -> {});
     }
 
     /** Returns for each match its groups, or the whole match if the pattern has none. */
     private static List<List<@Nullable String>> collectGroups(Call call, String options) {
         List<List<@Nullable String>> matches = new ArrayList<>();
         long[] byteCount = {0};
-        Regex.compile(call.getText(1), options)
+        Regex.compile(call.context(), call.getText(1), options)
                 .findMatches(call.context(), call.getText(0), options.contains("g"), matcher -> {
                     List<@Nullable String> groups = new ArrayList<>();
                     for (int group = Math.min(1, matcher.groupCount()); group <= matcher.groupCount(); group++) {
@@ -86,11 +87,12 @@ final class RegexFunctions {
         String options = call.getText(3, "");
         StringBuilder out = new StringBuilder();
         int[] copiedEnd = {0};
-        Regex.compile(call.getText(1), options).findMatches(call.context(), text, options.contains("g"), matcher -> {
-            appendReplacement(
-                    call.context(), out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
-            copiedEnd[0] = matcher.end();
-        });
+        Regex.compile(call.context(), call.getText(1), options)
+                .findMatches(call.context(), text, options.contains("g"), matcher -> {
+                    appendReplacement(
+                            call.context(), out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
+                    copiedEnd[0] = matcher.end();
+                });
         return out.append(text, copiedEnd[0], text.length()).toString();
     }
 
@@ -116,13 +118,14 @@ final class RegexFunctions {
         String text = call.getText(0);
         List<String> parts = new ArrayList<>();
         int[] partStart = {0};
-        Regex.compile(call.getText(1), getLocalOptions(call)).findMatches(call.context(), text, true, matcher -> {
-            if (matcher.end() > partStart[0] && matcher.start() < text.length()) {
-                parts.add(text.substring(partStart[0], matcher.start()));
-                call.context().reserveResult((long) parts.size() * Values.ELEMENT_OVERHEAD_BYTES);
-                partStart[0] = matcher.end();
-            }
-        });
+        Regex.compile(call.context(), call.getText(1), getLocalOptions(call))
+                .findMatches(call.context(), text, true, matcher -> {
+                    if (matcher.end() > partStart[0] && matcher.start() < text.length()) {
+                        parts.add(text.substring(partStart[0], matcher.start()));
+                        call.context().reserveResult((long) parts.size() * Values.ELEMENT_OVERHEAD_BYTES);
+                        partStart[0] = matcher.end();
+                    }
+                });
         parts.add(text.substring(partStart[0]));
         return parts;
     }

@@ -11,8 +11,11 @@ import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Operator;
+import dev.ordo.sql.executor.ReplayProfile;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Subquery;
+import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
@@ -32,7 +35,7 @@ final class Binder {
     private static final int MAX_DEPTH = 400;
     private static final int MAX_SLOTS = 100_000;
     private static final int MAX_STEPS = 4_000_000;
-    private static final int MAX_REPLAY_STEPS = 20_000;
+    private static final int SLOTS_PER_STEP = 4;
 
     final Environment environment;
     final Catalog catalog;
@@ -87,6 +90,7 @@ final class Binder {
     private int peakDepth;
     private int stepCount;
     private int definitionNesting;
+    private @Nullable String deniedConstruct;
 
     Binder(
             Environment environment,
@@ -121,10 +125,13 @@ final class Binder {
         if (environment.isReplay()) {
             throw ReplayDeniedException.forConstruct(construct);
         }
+        deniedConstruct = construct;
     }
 
-    int getStepCount() {
-        return stepCount;
+    ReplayProfile createReplayProfile(Operator root) {
+        return new ReplayProfile(
+                stepCount + slotCount / SLOTS_PER_STEP,
+                deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, subqueries));
     }
 
     int allocateState() {
@@ -159,8 +166,8 @@ final class Binder {
 
     void chargeSteps(int count) {
         stepCount += count;
-        if (stepCount > MAX_REPLAY_STEPS && environment.isReplay()) {
-            throw ReplayDeniedException.forLimit("maxPlanningSteps", MAX_REPLAY_STEPS);
+        if (stepCount + slotCount / SLOTS_PER_STEP > PlanningLedger.MAX_STEP_COUNT) {
+            denyReplay("a plan that exceeds maxPlanningSteps=" + PlanningLedger.MAX_STEP_COUNT);
         }
         checkLimit(stepCount, MAX_STEPS, "maxPlanningSteps");
     }

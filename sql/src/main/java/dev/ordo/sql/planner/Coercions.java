@@ -15,6 +15,8 @@ import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.replay.PlanningLedger;
+import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
@@ -196,6 +198,7 @@ final class Coercions {
             if (!isLiteral && !cast.isIdentity()) {
                 context.chargeBudget(WorkBudget.estimateWork(value));
             }
+            ValueCosts.chargeCast(value, constant.getType(), target, context);
             Object result = cast.apply(value, context);
             if (isLiteral) {
                 chargeLiteral((String) value, result);
@@ -230,6 +233,7 @@ final class Coercions {
             ConstantContext context = createFoldingContext(0);
             @Nullable Object[] arguments = getConstants(call.getOperands());
             context.chargeBudget(WorkBudget.estimateWork(Arrays.asList(arguments)));
+            context.chargeCost(ValueCosts.estimateCost(Arrays.asList(arguments)));
             Object value = call.apply(context, arguments);
             long byteCount = Values.estimateSize(value);
             discardedBytes += byteCount > MAX_FOLDED_BYTES ? byteCount : 0;
@@ -240,7 +244,12 @@ final class Coercions {
     }
 
     private ConstantContext createFoldingContext(long allowedResultBytes) {
-        return ConstantContext.createForFolding(foldingBudget, allowedResultBytes);
+        return ConstantContext.createForFolding(
+                foldingBudget,
+                allowedResultBytes,
+                binder.environment.isReplay()
+                        ? cost -> binder.chargeSteps((int) (cost / PlanningLedger.STEP_COST))
+                        : null);
     }
 
     /** Accounts for value, which has been parsed from the literal text. */

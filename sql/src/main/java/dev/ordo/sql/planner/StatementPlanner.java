@@ -110,7 +110,8 @@ public final class StatementPlanner {
                 binder.isModifying,
                 binder.getSlotCount(),
                 binder.getPlanDepth(),
-                List.copyOf(binder.subqueries));
+                List.copyOf(binder.subqueries),
+                binder.createReplayProfile(root));
     }
 
     /** Binds the query of a view. */

@@ -133,6 +133,7 @@ final class CommandParser {
     private static RowSource createDynamicSql(EmbeddedSql textExpression, List<EmbeddedSql> arguments) {
         return (activation, maxRowCount) -> {
             Execution execution = activation.execution;
+            execution.denyReplay("EXECUTE");
             String text = textExpression.evaluate(activation).format(execution);
             if (text == null) {
                 throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");

@@ -39,6 +39,7 @@ final class Compilation {
     boolean hasDynamicRecord;
     Variables.Precedence precedence = Variables.Precedence.ERROR;
     private int nestingDepth;
+    private int statementCount;
 
     Compilation(Catalog catalog, List<String> searchPath, PlanFactory planFactory, @Nullable Routine routine) {
         this.catalog = catalog;
@@ -65,7 +66,8 @@ final class Compilation {
 
     /** Returns statement, bound to the variables that are now in scope. */
     EmbeddedSql embed(Statement statement) {
-        return new EmbeddedSql(statement, this, lastVariable);
+        return new EmbeddedSql(
+                statement, this, lastVariable, List.of(routine == null ? this : routine.oid(), statementCount++));
     }
 
     /** Returns the stack that the most deeply nested statement uses, in levels of {@link Execution#MAX_DEPTH}. */

@@ -67,7 +67,8 @@ public final class CompiledRoutine {
         try {
             Compilation compilation =
                     new Compilation(execution.getCatalog(), execution.getExpandedSearchPath(), planFactory, null);
-            Step block = new BlockParser(compilation, text).parseBody();
+            Step block = execution.chargePlanning(
+                    compilation, text, text.length(), () -> new BlockParser(compilation, text).parseBody(), _ -> 0);
             execution.<Step.@Nullable Jump>runNested(
                     CALL_DEPTH + compilation.getNestingDepth(),
                     () -> block.run(new Activation(compilation, List.of(), Types.VOID, execution)));

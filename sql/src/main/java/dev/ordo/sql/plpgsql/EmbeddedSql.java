@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement or an expression in a routine, with its most recent plan. */
 final class EmbeddedSql {
+    private static final long LOOKUP_COST = 200;
+    private static final long VARIABLE_COST = 10;
+
     private record CachedPlan(
             PlanVersion version,
             List<SqlType> variableTypes,
@@ -24,9 +27,11 @@ final class EmbeddedSql {
     private final Statement statement;
     private final Compilation compilation;
     private final @Nullable Variable lastVariable;
+    private final Object planningKey;
     private volatile @Nullable CachedPlan cachedPlan;
 
-    EmbeddedSql(Statement statement, Compilation compilation, @Nullable Variable lastVariable) {
+    EmbeddedSql(Statement statement, Compilation compilation, @Nullable Variable lastVariable, Object planningKey) {
+        this.planningKey = planningKey;
         this.statement = statement;
         this.compilation = compilation;
         this.lastVariable = lastVariable;
@@ -70,6 +75,20 @@ final class EmbeddedSql {
     }
 
     private CachedPlan getPlan(Activation activation) {
+        if (!activation.execution.isReplay()) {
+            return loadPlan(activation);
+        }
+        List<SqlType> variant = compilation.hasDynamicRecord ? activation.types : List.of();
+        activation.execution.chargeCost(LOOKUP_COST + VARIABLE_COST * variant.size());
+        return activation.execution.chargePlanning(
+                planningKey,
+                variant,
+                0,
+                () -> loadPlan(activation),
+                cached -> cached.version.plan().getPlanningStepCount());
+    }
+
+    private CachedPlan loadPlan(Activation activation) {
         CachedPlan cached = cachedPlan;
         List<SqlType> types = activation.types;
         if (cached == null

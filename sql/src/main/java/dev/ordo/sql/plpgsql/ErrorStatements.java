@@ -26,6 +26,9 @@ final class ErrorStatements {
      */
     private static final List<String> UNCATCHABLE_PREFIXES = List.of("08", "25", "40", "53", "54", "57", "58", "XX");
 
+    /** The cost of a caught error, for each handler and for each write of the transaction. */
+    private static final long HANDLER_COST = 1000;
+
     private static final String OTHERS = "others";
 
     private record Handler(List<String> codes, Step body) {
@@ -75,6 +78,8 @@ final class ErrorStatements {
                                         .noneMatch(e.state().code()::startsWith))
                         .findFirst()
                         .orElseThrow(() -> e);
+                execution.chargeCost(HANDLER_COST
+                        * (handlers.size() + execution.getTransaction().createSavepoint()));
                 execution.getTransaction().rollbackToSavepoint(savepoint);
                 execution.reloadCatalog();
                 settingsRestoration.run();
@@ -163,6 +168,7 @@ final class ErrorStatements {
                     "too " + (arguments.size() < literals.size() ? "few" : "many") + " parameters specified for RAISE");
         }
         return activation -> {
+            activation.execution.chargeCost(format.length());
             StringBuilder message = new StringBuilder(literals.getFirst());
             for (int i = 0; i < arguments.size(); i++) {
                 message.append(Objects.requireNonNullElse(

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** A compiled statement. */
 @FunctionalInterface
 interface Step {
+    long STEP_COST = 40;
+
     /** Runs the statement, and returns null if control goes on to the next one. */
     @Nullable
     Jump run(Activation activation);
@@ -33,6 +35,7 @@ interface Step {
     /** Returns the step that runs steps in order until one jumps. */
     static Step ofAll(List<Step> steps) {
         return activation -> {
+            activation.execution.chargeCost(STEP_COST * steps.size());
             for (Step step : steps) {
                 Jump jump = step.run(activation);
                 if (jump != null) {

@@ -1,6 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
@@ -31,6 +32,7 @@ record TypedValue(SqlType type, @Nullable Object value) {
             }
             return fields;
         }
+        ValueCosts.chargeCast(value, type, target, execution);
         Cast cast = Casts.find(type, target, CastContext.ASSIGNMENT);
         return cast != null
                 ? cast.apply(value, execution)
@@ -48,6 +50,10 @@ record TypedValue(SqlType type, @Nullable Object value) {
 
     @Nullable
     String format(Execution execution) {
-        return value == null ? null : TextFormat.format(type, value, execution);
+        if (value == null) {
+            return null;
+        }
+        ValueCosts.chargeCast(value, type, Types.TEXT, execution);
+        return TextFormat.format(type, value, execution);
     }
 }

@@ -16,6 +16,7 @@ public final class Numerics {
     /** The most digits before the decimal point of a numeric. */
     public static final int MAX_INTEGER_DIGITS = 131_072;
 
+    private static final int MAX_REPLAYED_DIGITS = 1000;
     static final int MAX_TEXT_LENGTH = MAX_INTEGER_DIGITS + MAX_SCALE + 16;
 
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
@@ -72,6 +73,9 @@ public final class Numerics {
 
     /** Returns value, or raises 54000 if it is far larger than the inputLength bytes that it was decoded from. */
     public static BigDecimal checkExpansion(BigDecimal value, int inputLength, ValueContext context) {
+        if (Math.max(value.precision(), value.scale()) > MAX_REPLAYED_DIGITS) {
+            context.denyReplay("a numeric input of over " + MAX_REPLAYED_DIGITS + " digits");
+        }
         if (value.precision() - inputLength > context.getMaxImpliedDigits()) {
             throw new SqlException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -39,6 +39,17 @@ public interface ValueContext {
         Values.checkMemory(byteCount);
     }
 
+    /** Returns whether this is a replay, which runs only a subset of SQL and charges all of its work. */
+    default boolean isReplay() {
+        return false;
+    }
+
+    /** Announces construct, which is outside the replayable subset. It ends a replay, and marks a first execution. */
+    default void denyReplay(String construct) {}
+
+    /** Charges a replay for work of at most cost nanoseconds that is about to start. It throws past the budget. */
+    default void chargeCost(long cost) {}
+
     /** Returns how many more digits a numeric may have than its input has bytes, through its exponent. */
     default int getMaxImpliedDigits() {
         return Integer.MAX_VALUE;

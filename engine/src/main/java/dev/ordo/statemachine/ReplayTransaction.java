@@ -1,0 +1,90 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreReader;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The write buffer of a replay. It limits the bytes read and written, and charges for the work of the store. */
+final class ReplayTransaction extends BufferedTransaction {
+    /** The budget of one transaction's replay in bytes read, and in bytes written. */
+    private static final int MAX_BYTE_COUNT = 4 << 20;
+
+    private static final long READ_COST = 1000;
+    private static final long WRITE_COST = 2000;
+    private static final long BYTE_COST = 4;
+    private static final long PASSED_ROW_COST = 200;
+    private static final long PASSED_WRITE_COST = 20;
+
+    /** Only the keys that the first execution read have been prefetched. Any other may need the disk. */
+    private static final long DISK_READ_COST = 100_000;
+
+    /** The first reads are not looked up in the read set, so that an ordinary replay need not index it. */
+    private static final int UNCHECKED_READ_COUNT = 32;
+
+    private final Message.Commit commit;
+    private final ReplayContext context;
+    private @Nullable Set<byte[]> residentKeys;
+    private int readCount;
+    private long readByteCount;
+    private boolean isEnded;
+
+    ReplayTransaction(StoreReader state, ReadMode mode, Message.Commit commit, ReplayContext context) {
+        super(state, mode);
+        this.commit = commit;
+        this.context = context;
+    }
+
+    /** Closes the cursors that a failed statement has left open, without a charge that could throw. */
+    void endReplay() {
+        isEnded = true;
+        closeCursors(0);
+    }
+
+    @Override
+    protected void recordRead(Read.Kind kind, byte[] key) {
+        context.chargeCost(estimateSeekCost(key));
+    }
+
+    @Override
+    protected void recordRange(byte[] start, byte[] end, long rowCount) {
+        if (!isEnded) {
+            context.chargeCost(
+                    estimateSeekCost(start) + rowCount * PASSED_ROW_COST + getWriteCount() * PASSED_WRITE_COST);
+        }
+    }
+
+    private long estimateSeekCost(byte[] key) {
+        if (++readCount <= UNCHECKED_READ_COUNT) {
+            return READ_COST;
+        }
+        if (residentKeys == null) {
+            Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+            commit.steps().forEach(step -> step.reads().forEach(read -> keys.add(read.key())));
+            residentKeys = keys;
+        }
+        return residentKeys.add(key) ? DISK_READ_COST : READ_COST;
+    }
+
+    @Override
+    protected void checkValueRead(int byteCount) {
+        readByteCount += byteCount;
+        if (readByteCount > MAX_BYTE_COUNT) {
+            throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+        }
+        context.chargeCost(byteCount * BYTE_COST);
+    }
+
+    @Override
+    protected void checkWrite(Write write) {
+        if (write.isStructural()) {
+            throw new ReplayContext.Abort("replay cannot change the schema");
+        }
+        if (getWriteByteCount() + write.getByteCount() > MAX_BYTE_COUNT) {
+            throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
+        }
+        context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
+    }
+}
