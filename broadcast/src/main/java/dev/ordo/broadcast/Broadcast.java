@@ -5,6 +5,7 @@ import dev.ordo.broadcast.Message.Ack;
 import dev.ordo.broadcast.Message.ConfigurationRequest;
 import dev.ordo.broadcast.Message.Handover;
 import dev.ordo.broadcast.Message.Heartbeat;
+import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.LogRequest;
 import dev.ordo.broadcast.Message.LogResponse;
 import dev.ordo.broadcast.Message.Order;
@@ -50,6 +51,7 @@ public final class Broadcast {
     private final Placement placement;
     private final Membership membership;
     private final Heartbeats heartbeats;
+    private final TimestampOrder timestampOrder;
 
     private boolean isStarted;
     private final boolean needsLogReset;
@@ -90,7 +92,7 @@ public final class Broadcast {
         pacing = new BatchPacing(site, peers, log, disk);
         outbox = new Outbox(site, peers, log, election);
         submissions = new Submissions(site, peers, outbox, log, pool, election);
-        sequencer = new Sequencer(site, peers, log, disk, pool, election);
+        sequencer = new Sequencer(site, peers, log, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
         stability = new Stability(site, peers, log, disk, election, outbox);
         rejoining = new Rejoining(site, peers, log, disk, election, recoveredLog.pastIncarnations);
@@ -99,6 +101,8 @@ public final class Broadcast {
         placement = new Placement(site, peers, log, disk, election, sequencer);
         membership = new Membership(site, peers, log, election, sequencer, placement);
         heartbeats = new Heartbeats(site, peers, log, disk, election, delivery, stability, rejoining, placement);
+        PhasePolicy policy = new PhasePolicy(site, peers, log, heartbeats, placement);
+        timestampOrder = new TimestampOrder(site, peers, log, pool, election, sequencer, outbox, policy);
     }
 
     /** Returns the nonzero number that identifies this run of the site in its payloads. Any thread may call it. */
@@ -238,10 +242,11 @@ public final class Broadcast {
         if (repair.flush(follower.hasGap())) {
             delayNanos = follower.flush();
         }
+        delayNanos = Math.min(delayNanos, timestampOrder.flush(pacing.getFactor()));
         delayNanos = Math.min(delayNanos, sequencer.flush(pacing.getFactor()));
         disk.writeEntries();
         stability.flush();
-        delayNanos = Math.min(delayNanos, outbox.flush());
+        delayNanos = Math.min(delayNanos, outbox.flush(timestampOrder.getLaneSet()));
         delivery.flush();
         return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
     }
@@ -315,6 +320,7 @@ public final class Broadcast {
                     follower.handleOrder(order);
                 }
             }
+            case LaneUpdate update -> timestampOrder.handleUpdate(peer, update);
             case Ack ack -> {
                 election.observeView(ack.position().view());
                 peer.recordAck(ack.position());
@@ -338,9 +344,15 @@ public final class Broadcast {
                 nextTimerNanos = 0;
             }
             case RejoinRequest request -> membership.handleRejoinRequest(peer.id, request);
-            case ConfigurationRequest request -> membership.handleConfigurationRequest(request.configuration());
+            case ConfigurationRequest request -> handleConfigurationRequest(request);
             case Relayed _ -> throw new WireFormatException("nested relaying: sourceSiteId=" + peer.id);
         }
+    }
+
+    /** A request that arrives during a phase of timestamp order succeeds when it is repeated. */
+    private void handleConfigurationRequest(ConfigurationRequest request) {
+        timestampOrder.closePhase();
+        membership.handleConfigurationRequest(request.configuration());
     }
 
     private void runTimers() {
@@ -348,13 +360,14 @@ public final class Broadcast {
         pool.prune(log.getStableState());
         rejoining.runTimers(delivery.awaitsState());
         election.runTimers(heartbeats.isEligible(), placement.getAdvertisedCostMillis());
-        repair.runTimers(follower.lacksViewStart(), follower.awaitsQueuedPayload());
+        repair.runTimers(follower.lacksViewStart() || timestampOrder.isClosing(), follower.awaitsQueuedPayload());
         if (election.hasWorkingSequencer() && !delivery.awaitsState()) {
             sendRequests();
         }
         submissions.runTimers();
         pacing.runTimers(election.getSequencerId());
         membership.runTimers();
+        timestampOrder.runTimers();
         placement.runTimers(heartbeats.isShuttingDown());
         heartbeats.runTimers(hasRouteChanged);
     }
@@ -382,7 +395,7 @@ public final class Broadcast {
         } else if (request instanceof RejoinRequest rejoinRequest) {
             membership.handleRejoinRequest(site.id, rejoinRequest);
         } else if (request instanceof ConfigurationRequest configurationRequest) {
-            membership.handleConfigurationRequest(configurationRequest.configuration());
+            handleConfigurationRequest(configurationRequest);
         }
     }
 

@@ -21,7 +21,8 @@ public record BroadcastSettings(
         long coalescingNanos,
         boolean relayPayloads,
         long maxInFlightBytes,
-        long maxUnappliedBytes) {
+        long maxUnappliedBytes,
+        Ordering ordering) {
     /** Settings for round trips of up to 160 ms. */
     public static final BroadcastSettings DEFAULT = new BroadcastSettings(
             TimeUnit.MILLISECONDS.toNanos(400),
@@ -29,7 +30,8 @@ public record BroadcastSettings(
             TimeUnit.MILLISECONDS.toNanos(1),
             false,
             16 << 20,
-            64 << 20);
+            64 << 20,
+            Ordering.SEQUENCER);
 
     public BroadcastSettings {
         if (failureTimeoutNanos <= 0
@@ -47,6 +49,17 @@ public record BroadcastSettings(
                                     maxInFlightBytes,
                                     maxUnappliedBytes));
         }
+    }
+
+    public BroadcastSettings withOrdering(Ordering nextOrdering) {
+        return new BroadcastSettings(
+                failureTimeoutNanos,
+                diskTimeoutNanos,
+                coalescingNanos,
+                relayPayloads,
+                maxInFlightBytes,
+                maxUnappliedBytes,
+                nextOrdering);
     }
 
     long getHeartbeatIntervalNanos() {

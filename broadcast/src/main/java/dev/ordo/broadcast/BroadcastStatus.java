@@ -67,7 +67,8 @@ public record BroadcastStatus(
             long requestedPayloadCount,
             long repairedEntryCount,
             long discardedEntryCount,
-            long forwardedFrameCount) {}
+            long forwardedFrameCount,
+            long mergedEntryCount) {}
 
     /** Returns whether this site is the sequencer. */
     public boolean isSequencer() {

@@ -248,6 +248,17 @@ final class Election {
         }
     }
 
+    /** Campaigns for the next view as the sequencer of this one, once no available peer has a longer log. */
+    void renewView(boolean isEligible) {
+        LogPosition lastPosition = log.getLastPosition();
+        if (!isEligible) {
+            resign();
+        } else if (peers.select(peer -> isAvailable(peer) && peer.lastPosition.isAfter(lastPosition))
+                == SiteSet.EMPTY) {
+            campaign(vote.view() + 1, View.Reason.SEQUENCER_RESIGNED);
+        }
+    }
+
     /** Takes the first view of the next generation, without votes. */
     void forceCampaign() {
         long generation = LogPosition.getGeneration(vote.view()) + 1;

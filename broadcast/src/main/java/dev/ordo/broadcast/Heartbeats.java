@@ -134,7 +134,8 @@ final class Heartbeats {
                         peer.createEcho(),
                         peer.ack,
                         getSeenVoteView(peer),
-                        log.getLastState().getIncarnation(peer.id));
+                        log.getLastState().getIncarnation(peer.id),
+                        site.settings.ordering());
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }

@@ -21,6 +21,7 @@ final class LocalSite {
     long repairedEntryCount;
     long discardedEntryCount;
     long forwardedFrameCount;
+    long mergedEntryCount;
 
     private final LongSupplier nanoClock;
     private final long startClockNanos;
@@ -83,6 +84,7 @@ final class LocalSite {
                 requestedPayloadCount,
                 repairedEntryCount,
                 discardedEntryCount,
-                forwardedFrameCount);
+                forwardedFrameCount,
+                mergedEntryCount);
     }
 }

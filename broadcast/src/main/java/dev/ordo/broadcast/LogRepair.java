@@ -78,7 +78,7 @@ final class LogRepair {
      *     majority has left this site behind for longer
      */
     void runTimers(boolean isUrgent, boolean isCongested) {
-        if (election.getRole() != Role.FOLLOWER || !log.hasBase() || !disk.hasCapacity()) {
+        if (election.getRole() == Role.CANDIDATE || !log.hasBase() || !disk.hasCapacity()) {
             progressNanos = site.getNowNanos();
             repairableNanos = site.getNowNanos();
             return;
@@ -135,7 +135,7 @@ final class LogRepair {
         if (currentSource == null) {
             return false;
         }
-        if (election.getRole() != Role.FOLLOWER) {
+        if (election.getRole() == Role.CANDIDATE) {
             cancel();
             return true;
         }

@@ -20,7 +20,8 @@ sealed interface Message {
             Echo echo,
             LogPosition seenAck,
             long seenVoteView,
-            long seenIncarnation)
+            long seenIncarnation,
+            Ordering ordering)
             implements Message {}
 
     /** A heartbeat's identity, and how long its receiver held it before this reply. */
@@ -46,6 +47,24 @@ sealed interface Message {
             return new PayloadId(payload.originSiteId(), payload.incarnation(), payload.counter());
         }
     }
+
+    /**
+     * A part of a view's log that is the merge of the lanes in {@code laneSet}. It follows {@code startSeqno}.
+     *
+     * @param number increases with each phase of the view
+     */
+    record Phase(long view, long number, long startSeqno, long laneSet) {
+        boolean isAfter(Phase other) {
+            return view != other.view ? view > other.view : number > other.number;
+        }
+    }
+
+    /** A payload's timestamp, and the {@link Entry#stableSeqno} of its entry. */
+    record Stamp(long counter, long timestampMicros, long stableSeqno) {}
+
+    /** The stamps of the sender's payloads after {@code previousCounter}. Later ones are above {@code boundMicros}. */
+    record LaneUpdate(Phase phase, long incarnation, long boundMicros, long previousCounter, List<Stamp> stamps)
+            implements Message {}
 
     /** The sender's log is durable up to this entry, and it had seen no higher view when it sent this. */
     record Ack(LogPosition position) implements Message {}

@@ -7,6 +7,7 @@ import dev.ordo.broadcast.Message.Echo;
 import dev.ordo.broadcast.Message.Handover;
 import dev.ordo.broadcast.Message.Heartbeat;
 import dev.ordo.broadcast.Message.InlineBody;
+import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.LogRequest;
 import dev.ordo.broadcast.Message.LogResponse;
 import dev.ordo.broadcast.Message.MissingPayload;
@@ -14,8 +15,10 @@ import dev.ordo.broadcast.Message.Order;
 import dev.ordo.broadcast.Message.OrderItem;
 import dev.ordo.broadcast.Message.PayloadId;
 import dev.ordo.broadcast.Message.PayloadRequest;
+import dev.ordo.broadcast.Message.Phase;
 import dev.ordo.broadcast.Message.RejoinRequest;
 import dev.ordo.broadcast.Message.Relayed;
+import dev.ordo.broadcast.Message.Stamp;
 import dev.ordo.broadcast.Message.Submission;
 import dev.ordo.broadcast.Message.VoteGrant;
 import dev.ordo.broadcast.Message.VoteRequest;
@@ -37,6 +40,7 @@ final class MessageCodec {
     private static final int REJOIN_REQUEST = 11;
     private static final int CONFIGURATION_REQUEST = 12;
     private static final int RELAYED = 13;
+    private static final int LANE_UPDATE = 14;
 
     private MessageCodec() {}
 
@@ -51,6 +55,7 @@ final class MessageCodec {
                 writer.writeVarLong(order.firstSeqno() - order.stableSeqno());
                 writer.writeList(order.items(), MessageCodec::writeOrderItem);
             }
+            case LaneUpdate update -> writeLaneUpdate(writer.writeByte(LANE_UPDATE), update);
             case Ack ack -> writePosition(writer.writeByte(ACK), ack.position());
             case PayloadRequest request ->
                 writer.writeByte(PAYLOAD_REQUEST)
@@ -100,6 +105,7 @@ final class MessageCodec {
             case HEARTBEAT -> readHeartbeat(reader);
             case SUBMISSION -> new Submission(EntryCodec.readPayload(reader));
             case ORDER -> readOrder(reader);
+            case LANE_UPDATE -> readLaneUpdate(reader);
             case ACK -> new Ack(readPosition(reader));
             case PAYLOAD_REQUEST ->
                 new PayloadRequest(
@@ -123,6 +129,40 @@ final class MessageCodec {
                         reader.readSiteId(), reader.readSiteId(), reader.readEnum(Channel.class), reader.readBytes());
             default -> throw new WireFormatException("unknown broadcast message: type=" + type);
         };
+    }
+
+    /** A stamp's fields are written as differences, which take about 5 bytes together. */
+    private static void writeLaneUpdate(WireWriter writer, LaneUpdate update) {
+        Phase phase = update.phase();
+        writer.writeVarLong(phase.view()).writeVarLong(phase.number());
+        writer.writeVarLong(phase.startSeqno()).writeVarLong(phase.laneSet() >>> 1);
+        writer.writeLong(update.incarnation()).writeVarLong(update.boundMicros());
+        long stableSeqno =
+                update.stamps().isEmpty() ? 0 : update.stamps().getLast().stableSeqno();
+        writer.writeVarLong(update.previousCounter()).writeVarLong(stableSeqno);
+        writer.writeList(
+                update.stamps(),
+                (output, stamp) -> output.writeVarLong(stamp.counter() - update.previousCounter())
+                        .writeVarLong(update.boundMicros() - stamp.timestampMicros())
+                        .writeVarLong(stableSeqno - stamp.stableSeqno()));
+    }
+
+    private static LaneUpdate readLaneUpdate(WireReader reader) {
+        Phase phase =
+                new Phase(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong() << 1);
+        long incarnation = reader.readLong();
+        long boundMicros = reader.readVarLong();
+        long previousCounter = reader.readVarLong();
+        long stableSeqno = reader.readVarLong();
+        return new LaneUpdate(
+                phase,
+                incarnation,
+                boundMicros,
+                previousCounter,
+                reader.readList(input -> new Stamp(
+                        previousCounter + input.readVarLong(),
+                        boundMicros - input.readVarLong(),
+                        stableSeqno - input.readVarLong())));
     }
 
     private static Order readOrder(WireReader reader) {
@@ -168,17 +208,27 @@ final class MessageCodec {
         writer.writeLong(echo.incarnation()).writeVarLong(echo.sentNanos()).writeVarLong(echo.heldNanos());
         writePosition(writer, heartbeat.seenAck());
         writer.writeVarLong(heartbeat.seenVoteView()).writeLong(heartbeat.seenIncarnation());
+        writer.writeBoolean(heartbeat.ordering() == Ordering.TIMESTAMP);
     }
 
     private static Heartbeat readHeartbeat(WireReader reader) {
+        long incarnation = reader.readLong();
+        long sentNanos = reader.readVarLong();
+        SiteReport report = readReport(reader);
+        Echo echo = new Echo(reader.readLong(), reader.readVarLong(), reader.readVarLong());
+        LogPosition seenAck = readPosition(reader);
+        long seenVoteView = reader.readVarLong();
+        // A site of cluster version 2 ends its heartbeats here.
+        boolean isExtended = reader.hasRemaining();
         return new Heartbeat(
-                reader.readLong(),
-                reader.readVarLong(),
-                readReport(reader),
-                new Echo(reader.readLong(), reader.readVarLong(), reader.readVarLong()),
-                readPosition(reader),
-                reader.readVarLong(),
-                reader.hasRemaining() ? reader.readLong() : 0);
+                incarnation,
+                sentNanos,
+                report,
+                echo,
+                seenAck,
+                seenVoteView,
+                isExtended ? reader.readLong() : 0,
+                isExtended && reader.readBoolean() ? Ordering.TIMESTAMP : Ordering.SEQUENCER);
     }
 
     private static void writeReport(WireWriter writer, SiteReport report) {

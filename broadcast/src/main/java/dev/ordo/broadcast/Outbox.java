@@ -1,6 +1,7 @@
 package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.Ack;
+import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Outbox {
     private static final class Link {
         final List<byte[]> payloadFrames = new ArrayList<>();
         byte @Nullable [] ackFrame;
+        byte @Nullable [] laneFrame;
         int heldBytes;
         long payloadIntervalNanos;
         long ackIntervalNanos;
@@ -34,7 +36,9 @@ final class Outbox {
     private final ReplicatedLog log;
     private final Election election;
     private final Link[] links = new Link[Configuration.MAX_SITE_ID + 1];
-    private int estimatedSequencerId;
+    /** The sites that a seqno depends on: the sequencer, or all lanes. */
+    private long estimatedSourceSet;
+
     private long estimatedNanos;
 
     Outbox(LocalSite site, Peers peers, ReplicatedLog log, Election election) {
@@ -68,18 +72,29 @@ final class Outbox {
         }
     }
 
+    /** Queues an update for the other lanes. It replaces an earlier one, whose stamps it must repeat. */
+    void replaceLaneUpdate(LaneUpdate update) {
+        byte[] frame = peers.encode(update);
+        for (Peer peer : peers.getAll()) {
+            if (SiteSet.contains(update.phase().laneSet(), peer.id) && peer.isAlive()) {
+                links[peer.id].laneFrame = frame;
+            }
+        }
+    }
+
     /** Sends the frames that are due. Returns the nanoseconds until it should be called again. */
-    long flush() {
-        int sequencerId = election.hasWorkingSequencer() ? election.getSequencerId() : 0;
-        if (sequencerId != estimatedSequencerId
+    long flush(long laneSet) {
+        long sourceSet =
+                laneSet | (election.hasWorkingSequencer() ? SiteSet.of(election.getSequencerId()) : SiteSet.EMPTY);
+        if (sourceSet != estimatedSourceSet
                 || site.getNanosSince(estimatedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
-            estimateIntervals(sequencerId);
+            estimateIntervals(sourceSet);
         }
         long delayNanos = Long.MAX_VALUE;
         for (Peer peer : peers.getAll()) {
             Link link = links[peer.id];
             long intervalNanos = Math.min(
-                    link.payloadFrames.isEmpty() ? Long.MAX_VALUE : link.payloadIntervalNanos,
+                    link.payloadFrames.isEmpty() && link.laneFrame == null ? Long.MAX_VALUE : link.payloadIntervalNanos,
                     link.ackFrame == null ? Long.MAX_VALUE : link.ackIntervalNanos);
             if (intervalNanos != Long.MAX_VALUE) {
                 // Deadlines are multiples of the interval, so that one wake-up serves all links.
@@ -102,28 +117,38 @@ final class Outbox {
             peers.sendFrame(peer, Channel.CONTROL, link.ackFrame);
             link.ackFrame = null;
         }
+        if (link.laneFrame != null) {
+            peers.sendFrame(peer, Channel.CONTROL, link.laneFrame);
+            link.laneFrame = null;
+        }
         link.payloadFrames.forEach(frame -> peers.sendFrame(peer, Channel.PAYLOAD, frame));
         link.payloadFrames.clear();
         link.heldBytes = 0;
     }
 
-    private void estimateIntervals(int sequencerId) {
-        estimatedSequencerId = sequencerId;
+    private void estimateIntervals(long sourceSet) {
+        estimatedSourceSet = sourceSet;
         estimatedNanos = site.getNowNanos();
         PathDelays delays = new PathDelays(site, peers, peers.selectWithSelf(Peer::canAck), log.getVoterSet());
         for (Peer peer : peers.getAll()) {
             long payloadSlackNanos = 0;
             long ackSlackNanos = 0;
-            if (sequencerId != 0 && delays.hasQuorum()) {
+            if (sourceSet != SiteSet.EMPTY && delays.hasQuorum()) {
+                long orderDelayNanos = delays.estimateLongestDelayNanos(sourceSet, site.id);
+                long detourNanos = SiteSet.contains(sourceSet, site.id)
+                        ? 0
+                        : delays.estimateDelayNanos(site.id, election.getSequencerId());
                 // The sequencer's own payload leaves with its seqno.
-                payloadSlackNanos = sequencerId == site.id
+                payloadSlackNanos = sourceSet == SiteSet.of(site.id)
                         ? site.failureTimeoutNanos
-                        : delays.estimateDelayNanos(site.id, sequencerId, peer.id)
+                        : detourNanos
+                                + delays.estimateLongestDelayNanos(sourceSet, peer.id)
                                 - delays.estimateDelayNanos(site.id, peer.id);
                 // An ack that is too late counts only if a nearer site is slow, so it is the less urgent the later it
                 // is.
-                ackSlackNanos = Math.abs(delays.estimateStabilityNanos(sequencerId, peer.id)
-                        - delays.estimateDelayNanos(sequencerId, site.id, peer.id));
+                ackSlackNanos = Math.abs(delays.estimateMergeStabilityNanos(sourceSet, peer.id)
+                        - orderDelayNanos
+                        - delays.estimateDelayNanos(site.id, peer.id));
             }
             links[peer.id].payloadIntervalNanos = computeIntervalNanos(payloadSlackNanos);
             links[peer.id].ackIntervalNanos =

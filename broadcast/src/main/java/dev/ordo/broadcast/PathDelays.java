@@ -41,10 +41,27 @@ final class PathDelays {
         return estimateDelayNanos(sourceId, intermediateId) + estimateDelayNanos(intermediateId, destinationId);
     }
 
+    /** Returns the time until siteId has heard from all sites in sourceSet. */
+    long estimateLongestDelayNanos(long sourceSet, int siteId) {
+        long delayNanos = 0;
+        for (long remaining = sourceSet; remaining != SiteSet.EMPTY; remaining &= remaining - 1) {
+            delayNanos = Math.max(delayNanos, estimateDelayNanos(Long.numberOfTrailingZeros(remaining), siteId));
+        }
+        return delayNanos;
+    }
+
     /** Returns the time from a seqno's assignment until siteId has a majority's acks. Requires {@link #hasQuorum}. */
     long estimateStabilityNanos(int sequencerId, int siteId) {
+        return estimateMergeStabilityNanos(SiteSet.of(sequencerId), siteId);
+    }
+
+    /** As {@link #estimateStabilityNanos}, for a seqno that a site knows once it has heard from all of sourceSet. */
+    long estimateMergeStabilityNanos(long sourceSet, int siteId) {
         long[] ackDelaysNanos = new long[ackingVoterIds.length];
-        Arrays.setAll(ackDelaysNanos, index -> estimateDelayNanos(sequencerId, ackingVoterIds[index], siteId));
+        Arrays.setAll(
+                ackDelaysNanos,
+                index -> estimateLongestDelayNanos(sourceSet, ackingVoterIds[index])
+                        + estimateDelayNanos(ackingVoterIds[index], siteId));
         Arrays.sort(ackDelaysNanos);
         return ackDelaysNanos[quorumSize - 1];
     }

@@ -158,6 +158,13 @@ final class PayloadPool {
         return queue.incarnation == id.incarnation() ? queue.payloadsByCounter.get(id.counter()) : null;
     }
 
+    /** Returns this site's payload that may follow the one with {@code counter}. */
+    @Nullable
+    Payload findOwnAfter(long counter) {
+        return find(
+                new PayloadId(site.id, site.incarnation, Math.max(counter + 1, getQueue(site.id).epochStartCounter)));
+    }
+
     /** Notes that a sequencer has assigned a seqno to the payload. */
     void recordOrdered(PayloadId id) {
         OriginQueue queue = getQueue(id.originSiteId());

@@ -13,6 +13,7 @@ final class Peer {
     final int id;
 
     SiteReport report = SiteReport.UNKNOWN;
+    Ordering ordering = Ordering.SEQUENCER;
     /** The end of its log, by its last report or a later ack. */
     LogPosition lastPosition = LogPosition.NONE;
     /** The highest ack of any of its incarnations. */
@@ -135,6 +136,7 @@ final class Peer {
         incarnation = heartbeat.incarnation();
         reportSentNanos = heartbeat.sentNanos();
         report = heartbeat.report();
+        ordering = heartbeat.ordering();
         reportNanos = site.getNowNanos();
         lastPosition = report.lastPosition();
         if (report.hears(site.id)) {

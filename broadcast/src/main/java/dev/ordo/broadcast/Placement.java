@@ -60,6 +60,11 @@ final class Placement {
         return peer.canAck() && peer.ack.view() == election.getView() && peer.ack.seqno() >= earlierStableSeqno;
     }
 
+    /** Returns whether the last evaluation found no clearly better sequencer. */
+    boolean isWellPlaced() {
+        return wellPlacedNanos >= evaluatedNanos;
+    }
+
     void runTimers(boolean isShuttingDown) {
         if (isShuttingDown) {
             handOver(View.Reason.SHUTDOWN);

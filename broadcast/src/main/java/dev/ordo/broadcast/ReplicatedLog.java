@@ -116,8 +116,9 @@ final class ReplicatedLog {
         return SiteSet.isMajority(sites, voterSet);
     }
 
-    long getUnstableBytes() {
-        return unstableBytes;
+    /** Returns whether the buffers have room for a new entry. */
+    boolean hasCapacity() {
+        return disk.hasCapacity() && unstableBytes < site.settings.getMaxLogBufferBytes();
     }
 
     List<Entry> getRecentViews() {

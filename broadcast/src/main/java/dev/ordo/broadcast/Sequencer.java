@@ -13,28 +13,37 @@ final class Sequencer {
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
-    private final DiskQueue disk;
     private final PayloadPool pool;
     private final Election election;
     private final PayloadFetcher fetcher;
     private long assignedNanos;
     private long pausedUntilNanos;
+    private boolean isSuspended;
 
-    Sequencer(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, PayloadPool pool, Election election) {
+    Sequencer(LocalSite site, Peers peers, ReplicatedLog log, PayloadPool pool, Election election) {
         this.site = site;
         this.peers = peers;
         this.log = log;
-        this.disk = disk;
         this.pool = pool;
         this.election = election;
         this.fetcher = new PayloadFetcher(site, peers);
     }
 
-    /** Returns whether this site is the sequencer, has appended its view's entry, and is not handing the role over. */
+    /** Returns whether this site is the sequencer, has appended its view's entry, and is neither paused nor suspended. */
     boolean isOrdering() {
         return election.getRole() == Role.SEQUENCER
                 && log.getLastView() == election.getView()
+                && !isSuspended
                 && site.getNowNanos() >= pausedUntilNanos;
+    }
+
+    boolean isSuspended() {
+        return isSuspended;
+    }
+
+    /** Leaves the log to {@link TimestampOrder}, or takes it back. A new view starts without a suspension. */
+    void setSuspended(boolean isSuspended) {
+        this.isSuspended = isSuspended;
     }
 
     /** Appends nothing for a while, so that a successor can hold the whole log. */
@@ -45,6 +54,7 @@ final class Sequencer {
     /** Appends the first entry of the view that this site has won. */
     void startView(List<Integer> memberSiteIds, View.Reason reason) {
         pausedUntilNanos = 0;
+        isSuspended = false;
         order(new View(log.getLastView(), site.id, memberSiteIds, reason));
     }
 
@@ -81,7 +91,7 @@ final class Sequencer {
         long batchBytes = 0;
         int queueIndex = (int) (log.getLastSeqno() % Math.max(1, queues.size()));
         for (int idleCount = 0; idleCount < queues.size() && batchBytes < site.settings.getMaxBatchBytes(); ) {
-            Payload payload = hasCapacity() ? queues.get(queueIndex).findNext(log.getLastState()) : null;
+            Payload payload = log.hasCapacity() ? queues.get(queueIndex).findNext(log.getLastState()) : null;
             queueIndex = (queueIndex + 1) % queues.size();
             if (payload == null || !SiteSet.contains(log.getRecipientSet(), payload.originSiteId())) {
                 idleCount++;
@@ -110,10 +120,6 @@ final class Sequencer {
                         ids.getFirst().originSiteId());
             }
         }
-    }
-
-    private boolean hasCapacity() {
-        return disk.hasCapacity() && log.getUnstableBytes() < site.settings.getMaxLogBufferBytes();
     }
 
     private void append(Entry.Body body, long stableSeqno) {

@@ -38,7 +38,13 @@ class CodecTest {
                 124,
                 new long[] {0, 62_000});
         return List.of(
-                new Message.Heartbeat(-1, 2, report, new Message.Echo(3, 4, 5), position, 6, 9),
+                new Message.Heartbeat(-1, 2, report, new Message.Echo(3, 4, 5), position, 6, 9, Ordering.TIMESTAMP),
+                new Message.LaneUpdate(
+                        new Message.Phase(3, 2, 900, SiteSet.of(1) | SiteSet.of(63)),
+                        -5,
+                        70_000,
+                        11,
+                        List.of(new Message.Stamp(12, 69_000, 880), new Message.Stamp(15, 70_000, 890))),
                 new Message.Submission(PAYLOAD),
                 new Message.Order(3, 10, 4, List.of(payloadId, new Message.InlineBody(CONFIGURATION))),
                 new Message.Ack(position),
@@ -67,7 +73,7 @@ class CodecTest {
         byte[] frame = encode(message);
         for (int length = 0; length < frame.length; length++) {
             byte[] prefix = Arrays.copyOf(frame, length);
-            if (message instanceof Message.Heartbeat && length == frame.length - Long.BYTES) {
+            if (message instanceof Message.Heartbeat && length == frame.length - Long.BYTES - 1) {
                 // Release 0.1.0 ends its heartbeats here.
                 assertThat(((Message.Heartbeat) MessageCodec.decode(prefix)).seenIncarnation())
                         .isZero();

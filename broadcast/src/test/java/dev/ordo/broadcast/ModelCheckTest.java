@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the models in spec exhaustively. It needs spin and gcc. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -60,6 +62,27 @@ class ModelCheckTest {
         assertThat(runSearch("election.pml", "-O1", "-D" + macro))
                 .contains(expectedResult)
                 .doesNotContain("max search depth too small", "out of memory");
+    }
+
+    @Test
+    void timestampOrderGivesOneLogPerView() throws Exception {
+        assertThat(runSearch("timestamp-order.pml", "-O2"))
+                .contains("errors: 0")
+                .containsPattern("\\d{6} states, stored")
+                .doesNotContain("Search not completed", "max search depth too small");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(
+            strings = {
+                "BUG_SKIP_SILENT_LANE",
+                "BUG_TIES_IN_ARRIVAL_ORDER",
+                "BUG_RAISE_BOUND_AFTER_CLOSING",
+                "BUG_STAMP_AT_PUBLISHED_BOUND",
+                "BUG_ASSIGN_BEFORE_OWN_BOUND"
+            })
+    void findsViolationOfTimestampOrderWithoutRule(String bug) throws Exception {
+        assertThat(runSearch("timestamp-order.pml", "-O0", "-D" + bug)).contains("assertion violated");
     }
 
     private String checkModel(int viewCount, int entryCount, int diskLossCount, String macro, String optimization)

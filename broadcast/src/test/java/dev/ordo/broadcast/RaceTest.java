@@ -178,7 +178,7 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     }
 
     private Message.Heartbeat createHeartbeat(Message.Echo echo, LogPosition seenAck) {
-        return new Message.Heartbeat(1, nowNanos, SiteReport.UNKNOWN, echo, seenAck, 0, 0);
+        return new Message.Heartbeat(1, nowNanos, SiteReport.UNKNOWN, echo, seenAck, 0, 0, Ordering.SEQUENCER);
     }
 
     private static View createView(long previousView, int sequencerId) {
@@ -199,7 +199,10 @@ class RaceTest implements Network, LogStore, DeliveryListener {
                 LogPosition none = LogPosition.NONE;
                 LogPosition position = peerPositions[siteId] == null ? none : peerPositions[siteId];
                 var report = new SiteReport(standing, sites, sites, 1, position, none, none, 0, 0, new long[0]);
-                receive(siteId, new Message.Heartbeat(1, nowNanos, report, new Message.Echo(0, 0, 0), none, 0, 0));
+                receive(
+                        siteId,
+                        new Message.Heartbeat(
+                                1, nowNanos, report, new Message.Echo(0, 0, 0), none, 0, 0, Ordering.SEQUENCER));
             }
         }
     }

@@ -185,7 +185,8 @@ final class Site implements SiteMonitor.Source {
                 configuration.get(Setting.ACK_INTERVAL).toNanos(),
                 configuration.get(Setting.RELAY_PAYLOADS),
                 Math.min(defaults.maxInFlightBytes(), Math.max(8 << 20, configuration.getHeapBytes() / 64)),
-                Math.min(defaults.maxUnappliedBytes(), configuration.getHeapBytes() / 32));
+                Math.min(defaults.maxUnappliedBytes(), configuration.getHeapBytes() / 32),
+                configuration.get(Setting.ORDERING));
     }
 
     private static PgServerConfig createClientListenerConfig(SiteConfiguration configuration) throws IOException {

@@ -23,7 +23,7 @@ class BroadcastSimulationTest {
         return new RandomSimulation(seed, BroadcastSimulationTest::createApplication).run();
     }
 
-    private static Application createApplication(SimulatedCluster cluster) {
+    static Application createApplication(SimulatedCluster cluster) {
         long intervalNanos = cluster.loop.drawDuration(8 * MILLISECOND, 200 * MILLISECOND);
         PayloadApplication application =
                 new PayloadApplication(cluster, intervalNanos * cluster.options.siteCount(), 100);

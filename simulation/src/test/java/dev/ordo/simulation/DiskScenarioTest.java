@@ -8,6 +8,7 @@ import dev.ordo.broadcast.BroadcastSettings;
 import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
+import dev.ordo.broadcast.Ordering;
 import dev.ordo.broadcast.View.Reason;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,7 +82,13 @@ class DiskScenarioTest {
     void boundsUnsyncedEntriesOnStalledDisk() {
         BroadcastSettings defaults = BroadcastSettings.DEFAULT;
         BroadcastSettings settings = new BroadcastSettings(
-                defaults.failureTimeoutNanos(), defaults.diskTimeoutNanos(), MILLISECOND, false, 16_384, 16_384);
+                defaults.failureTimeoutNanos(),
+                defaults.diskTimeoutNanos(),
+                MILLISECOND,
+                false,
+                16_384,
+                16_384,
+                Ordering.SEQUENCER);
         Scenario scenario = Scenario.start(1, ClusterOptions.createDefault(3).withSettings(settings));
         Runnable fault =
                 () -> scenario.cluster.getSite(3).diskStalledUntilNanos = scenario.loop.getNowNanos() + 30 * SECOND;

@@ -6,6 +6,7 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import dev.ordo.broadcast.BroadcastSettings;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Ordering;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,8 +30,12 @@ final class RandomSimulation {
     private final SimulatedCluster cluster;
 
     RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory) {
+        this(seed, applicationFactory, Ordering.SEQUENCER);
+    }
+
+    RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory, Ordering ordering) {
         loop = new EventLoop(seed);
-        cluster = new SimulatedCluster(loop, drawOptions(), applicationFactory);
+        cluster = new SimulatedCluster(loop, drawOptions(ordering), applicationFactory);
         loop.trace("options", cluster.options);
         long maxDelayNanos = loop.drawDuration(MILLISECOND, 160 * MILLISECOND);
         for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {
@@ -41,6 +46,13 @@ final class RandomSimulation {
         }
         cluster.network.jitterNanos = maxDelayNanos / 20;
         cluster.getSites().forEach(site -> site.clockRate = 1 + loop.random.nextDouble(-0.01, 0.01));
+    }
+
+    /** Returns how many entries the running processes have ordered by timestamp. */
+    long countMergedEntries() {
+        return cluster.getProcesses().stream()
+                .mapToLong(process -> process.getStatus().counters().mergedEntryCount())
+                .sum();
     }
 
     Application getApplication() {
@@ -62,7 +74,7 @@ final class RandomSimulation {
         return loop.getTraceDigest();
     }
 
-    private ClusterOptions drawOptions() {
+    private ClusterOptions drawOptions(Ordering ordering) {
         int siteCount = loop.drawChance(0.02) ? 9 : SITE_COUNTS[loop.random.nextInt(SITE_COUNTS.length)];
         BroadcastSettings defaults = BroadcastSettings.DEFAULT;
         boolean hasSmallBuffers = loop.drawChance(0.5);
@@ -72,7 +84,8 @@ final class RandomSimulation {
                 loop.drawDuration(MILLISECOND / 10, 20 * MILLISECOND),
                 loop.drawChance(0.2),
                 hasSmallBuffers ? 1 << loop.random.nextInt(12, 16) : defaults.maxInFlightBytes(),
-                hasSmallBuffers ? 1 << loop.random.nextInt(11, 16) : defaults.maxUnappliedBytes());
+                hasSmallBuffers ? 1 << loop.random.nextInt(11, 16) : defaults.maxUnappliedBytes(),
+                ordering);
         long retainedEntryCount = loop.drawChance(0.5) ? Integer.MAX_VALUE : loop.random.nextLong(20, 200);
         return new ClusterOptions(
                 siteCount, settings, loop.drawDuration(MILLISECOND / 2, 100 * MILLISECOND), retainedEntryCount);

@@ -1,6 +1,7 @@
 package dev.ordo.server.config;
 
 import com.google.common.net.HostAndPort;
+import dev.ordo.broadcast.Ordering;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -121,6 +122,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "false",
             "Whether the sequencer forwards all payloads. It cuts the other sites' traffic and multiplies its own.",
             Setting::parseBoolean);
+    public static final Setting<Ordering> ORDERING = define(
+            "broadcast.ordering",
+            "sequencer",
+            "sequencer or timestamp. Timestamps lower the latency of far sites, but one slow site then delays all.",
+            Setting::parseOrdering);
     public static final Setting<Duration> BATCH_INTERVAL = define(
             "engine.batch_interval",
             "1ms",
@@ -188,6 +194,14 @@ public record Setting<T>(String key, String defaultText, String description, Fun
         }
         throw new IllegalArgumentException(
                 "a duration of at least %dms, such as 500us, 400ms or 2s".formatted(minimum.toMillis()));
+    }
+
+    private static Ordering parseOrdering(String text) {
+        return switch (text) {
+            case "sequencer" -> Ordering.SEQUENCER;
+            case "timestamp" -> Ordering.TIMESTAMP;
+            default -> throw new IllegalArgumentException("sequencer or timestamp");
+        };
     }
 
     private static boolean parseBoolean(String text) {

@@ -119,6 +119,10 @@ public final class SiteMetrics {
                 "ordo_forwarded_frames",
                 "Frames that this site relayed between two sites without a working link",
                 site -> site.broadcast().counters().forwardedFrameCount());
+        addCounter(
+                "ordo_timestamp_ordered_entries",
+                "Entries that this site ordered by their timestamps, without the sequencer",
+                site -> site.broadcast().counters().mergedEntryCount());
     }
 
     private void registerTransactionMetrics() {

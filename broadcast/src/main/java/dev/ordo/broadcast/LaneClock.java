@@ -1,0 +1,29 @@
+package dev.ordo.broadcast;
+
+/** An estimate of the sequencer's monotonic clock. It uses no wall clock, and an error costs only latency. */
+final class LaneClock {
+    /** The estimate may fall by this fraction of the elapsed time, which exceeds the drift of real clocks. */
+    private static final int DRIFT_DIVISOR = 1000;
+
+    private final LocalSite site;
+    private boolean isSynchronized;
+    private long offsetNanos;
+    private long sampledNanos;
+
+    LaneClock(LocalSite site) {
+        this.site = site;
+    }
+
+    long getMicros() {
+        return (site.getElapsedNanos() + offsetNanos) / 1000;
+    }
+
+    /** Records a reading that has just arrived from the sequencer. The least delayed recent one decides. */
+    void synchronize(long sequencerMicros, long roundTripNanos) {
+        long sampleNanos = sequencerMicros * 1000 + roundTripNanos / 2 - site.getElapsedNanos();
+        long driftNanos = (site.getElapsedNanos() - sampledNanos) / DRIFT_DIVISOR;
+        offsetNanos = isSynchronized ? Math.max(sampleNanos, offsetNanos - driftNanos) : sampleNanos;
+        sampledNanos = site.getElapsedNanos();
+        isSynchronized = true;
+    }
+}

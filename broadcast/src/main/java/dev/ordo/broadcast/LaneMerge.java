@@ -1,0 +1,109 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.Message.LaneUpdate;
+import dev.ordo.broadcast.Message.MissingPayload;
+import dev.ordo.broadcast.Message.PayloadId;
+import dev.ordo.broadcast.Message.Phase;
+import dev.ordo.broadcast.Message.Stamp;
+import java.util.List;
+
+/**
+ * Extends the log with the payloads of one phase, by timestamp and then by site id. The next entry is a function of the
+ * log's last state and of the lanes, so all sites append the same entries, and {@link LogRepair} may supply any of them.
+ */
+final class LaneMerge {
+    private final LocalSite site;
+    private final ReplicatedLog log;
+    private final PayloadPool pool;
+    private final PayloadFetcher fetcher;
+    private final Phase phase;
+
+    /** By increasing site id. */
+    private final List<Lane> lanes;
+
+    private long mergedMicros = Lane.UNKNOWN_MICROS;
+    private int boundingSiteId;
+    private long missingSeqno;
+    private long requestDeadlineNanos;
+
+    LaneMerge(LocalSite site, ReplicatedLog log, PayloadPool pool, PayloadFetcher fetcher, Phase phase) {
+        this.site = site;
+        this.log = log;
+        this.pool = pool;
+        this.fetcher = fetcher;
+        this.phase = phase;
+        this.lanes = SiteSet.toList(phase.laneSet()).stream().map(Lane::new).toList();
+    }
+
+    void recordUpdate(int siteId, LaneUpdate update) {
+        for (Lane lane : lanes) {
+            if (lane.siteId == siteId) {
+                lane.recordUpdate(update);
+            }
+        }
+    }
+
+    /** Returns the timestamp below which the log holds every payload of the phase. */
+    long getMergedMicros() {
+        return mergedMicros;
+    }
+
+    /** Returns whether, at the last {@link #flush}, the log held every payload that precedes this site's bound. */
+    boolean hasReachedOwnBound() {
+        return boundingSiteId == site.id;
+    }
+
+    /** Appends the payloads that no other can precede. */
+    void flush() {
+        boundingSiteId = 0;
+        if (log.getLastView() != phase.view() || log.getLastSeqno() < phase.startSeqno()) {
+            return;
+        }
+        boolean hasAppended = true;
+        while (hasAppended && log.hasCapacity()) {
+            hasAppended = appendNext();
+        }
+        lanes.forEach(lane -> lane.prune(log.getLastState()));
+    }
+
+    private boolean appendNext() {
+        OrderState state = log.getLastState();
+        Lane firstLane = lanes.getFirst();
+        long firstMicros = Long.MAX_VALUE;
+        for (Lane lane : lanes) {
+            long nextMicros = lane.getNextMicros(state);
+            if (nextMicros < firstMicros) {
+                firstMicros = nextMicros;
+                firstLane = lane;
+            }
+        }
+        if (firstMicros == Lane.UNKNOWN_MICROS) {
+            return false;
+        }
+        mergedMicros = firstMicros;
+        Stamp stamp = firstLane.findNextStamp(state);
+        if (stamp == null) {
+            boundingSiteId = firstLane.siteId;
+            return false;
+        }
+        PayloadId id = new PayloadId(firstLane.siteId, state.getIncarnation(firstLane.siteId), stamp.counter());
+        Payload payload = pool.find(id);
+        if (payload == null) {
+            requestPayload(new MissingPayload(state.getSeqno() + 1, id));
+            return false;
+        }
+        log.append(new Entry(state.getSeqno() + 1, phase.view(), stamp.stableSeqno(), payload));
+        return true;
+    }
+
+    /** Requests an overdue payload once. */
+    private void requestPayload(MissingPayload missing) {
+        if (missingSeqno != missing.seqno()) {
+            missingSeqno = missing.seqno();
+            requestDeadlineNanos = site.getNowNanos() + fetcher.getTimeoutNanos();
+        } else if (site.getNowNanos() >= requestDeadlineNanos && missing.id().originSiteId() != site.id) {
+            requestDeadlineNanos = Long.MAX_VALUE;
+            fetcher.requestPayloads(List.of(missing), missing.id().originSiteId());
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.ordo.broadcast;
+
+import dev.ordo.broadcast.BroadcastStatus.Participation;
+
+/**
+ * Decides at the sequencer when to order by timestamps. A site without a lane would be slower than under the sequencer,
+ * so either every connected site has a lane, or none has. No decision here affects safety.
+ */
+final class PhasePolicy {
+    /** The sites must have been ready for this many failure timeouts. Each phase that lags doubles it. */
+    private static final int MIN_WAIT_TIMEOUTS = 4;
+
+    private static final int MAX_WAIT_TIMEOUTS = 256;
+
+    private final LocalSite site;
+    private final Peers peers;
+    private final ReplicatedLog log;
+    private final Heartbeats heartbeats;
+    private final Placement placement;
+
+    private long laneSet = SiteSet.EMPTY;
+    private long changedNanos;
+    private long laggedNanos;
+    private int waitTimeouts = MIN_WAIT_TIMEOUTS;
+
+    PhasePolicy(LocalSite site, Peers peers, ReplicatedLog log, Heartbeats heartbeats, Placement placement) {
+        this.site = site;
+        this.peers = peers;
+        this.log = log;
+        this.heartbeats = heartbeats;
+        this.placement = placement;
+    }
+
+    /** Returns the connected sites if all of them are ready for a lane, and otherwise the empty set. */
+    long getLaneSet() {
+        return laneSet;
+    }
+
+    boolean shouldStartPhase() {
+        return laneSet != SiteSet.EMPTY
+                && site.getNanosSince(changedNanos) >= waitTimeouts * site.failureTimeoutNanos
+                && placement.isWellPlaced();
+    }
+
+    boolean canRemainSequencer() {
+        return heartbeats.isEligible();
+    }
+
+    /** Starts the wait for the next phase again. */
+    void postponePhase() {
+        changedNanos = site.getNowNanos();
+    }
+
+    /** Records that a phase ends because a lane lags. */
+    void recordLag() {
+        boolean isRepeated = site.getNanosSince(laggedNanos) < 2L * MAX_WAIT_TIMEOUTS * site.failureTimeoutNanos;
+        waitTimeouts = isRepeated ? Math.min(2 * waitTimeouts, MAX_WAIT_TIMEOUTS) : MIN_WAIT_TIMEOUTS;
+        laggedNanos = site.getNowNanos();
+    }
+
+    void runTimers(boolean isSequencer) {
+        long readySet = isSequencer && site.settings.ordering() == Ordering.TIMESTAMP && !site.settings.relayPayloads()
+                ? findLanes()
+                : SiteSet.EMPTY;
+        if (readySet != laneSet) {
+            laneSet = readySet;
+            postponePhase();
+        }
+    }
+
+    private long findLanes() {
+        long connectedSet = peers.selectWithSelf(peer -> peer.isConnected) & log.getRecipientSet();
+        boolean isReady = heartbeats.isEligible()
+                && heartbeats.getParticipation() == Participation.ACTIVE
+                && Long.bitCount(connectedSet) > 1
+                && (connectedSet & ~peers.selectWithSelf(peer -> isReady(peer, connectedSet))) == SiteSet.EMPTY;
+        return isReady ? connectedSet : SiteSet.EMPTY;
+    }
+
+    private boolean isReady(Peer peer, long connectedSet) {
+        long linkedSet = SiteReport.getLinkedSites(peer.report.roundTripMicros()) | SiteSet.of(peer.id);
+        return peer.ordering == Ordering.TIMESTAMP
+                && peer.getStanding().isEligible()
+                && peer.getStanding().participation() == Participation.ACTIVE
+                && peer.isPrompt()
+                && placement.isCurrent(peer)
+                && (connectedSet & ~linkedSet) == SiteSet.EMPTY;
+    }
+}
