@@ -7,6 +7,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.SessionActivity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,7 +48,7 @@ public final class ClientSession implements AutoCloseable {
 
     private final SessionContext context;
     private final ResponseWriter writer;
-    private final SessionObjects objects = new SessionObjects();
+    private final SessionObjects objects;
     private final TransactionBlock block;
     private final StatementPreparer preparer;
     private final CopyCommands copyCommands;
@@ -66,6 +67,7 @@ public final class ClientSession implements AutoCloseable {
     ClientSession(SessionContext context, LongAdder statementCount) {
         this.context = context;
         this.writer = context.writer;
+        this.objects = new SessionObjects(context.memory);
         this.block = new TransactionBlock(context, objects);
         this.preparer = new StatementPreparer(context, objects, block);
         this.copyCommands = new CopyCommands(context, block, preparer);
@@ -84,7 +86,7 @@ public final class ClientSession implements AutoCloseable {
         objects.removeStatement("");
         objects.closePortal("");
         SimpleQuery query = new SimpleQuery(text, writer, block, preparer, runner);
-        start(true, mode -> {
+        startWithText(text, true, mode -> {
             Suspension pending = query.run(mode);
             return pending != null ? pending : endRequest(mode);
         });
@@ -95,7 +97,7 @@ public final class ClientSession implements AutoCloseable {
         if (statementName.isEmpty()) {
             objects.removeStatement("");
         }
-        start(false, mode -> {
+        startWithText(text, false, mode -> {
             StatementPreparer.checkInlineLength(text.length(), mode);
             List<ScriptStatement> statements = ScriptStatement.split(text);
             if (statements.size() > 1) {
@@ -308,18 +310,48 @@ public final class ClientSession implements AutoCloseable {
 
     /** Cancels the running statement. A commit that was submitted is not affected. Thread-safe. */
     public void cancel() {
-        context.requestCancel();
+        cancel(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    }
+
+    /** As {@link #cancel()}, with error for the statement. */
+    public void cancel(SqlException error) {
+        context.requestCancel(error);
     }
 
     /** Rolls back the open transaction and releases the session's resources. */
     @Override
     public void close() {
+        copyCommands.endLoad();
         block.close();
+        context.memory.releaseText();
+        context.engine.getSessions().unregister(context.activity);
+    }
+
+    /** Reports what the session holds, with bufferBytes of its connection. The site may then terminate a session. */
+    public void reportMemory(long bufferBytes) {
+        Portal running = runner.getRunningPortal();
+        long simpleQueryBytes = running == null || objects.containsPortal(running) ? 0 : running.estimateBytes();
+        context.memory.reportBytes(bufferBytes
+                + simpleQueryBytes
+                + objects.estimateBytes()
+                + block.estimateBytes()
+                + context.settings.getValues().getByteCount());
+    }
+
+    private void startWithText(String text, boolean operationEndsRequest, Operation operation) {
+        try {
+            context.memory.reserveText(text);
+        } catch (SqlException e) {
+            rejectMessage(e, operationEndsRequest);
+            return;
+        }
+        start(operationEndsRequest, operation);
     }
 
     private void start(boolean operationEndsRequest, Operation operation) {
         if (isBetweenRequests) {
             isBetweenRequests = false;
+            context.activity.isActive = true;
             context.clearCancelRequest();
         }
         endsRequest = operationEndsRequest;
@@ -327,6 +359,7 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private void run(Operation operation, ReadMode mode) {
+        context.reportWait(null);
         try {
             suspension = operation.run(mode);
         } catch (WouldBlockException e) {
@@ -346,9 +379,21 @@ public final class ClientSession implements AutoCloseable {
         }
         if (suspension != null) {
             suspendedOperation = operation;
-        } else if (writer.isFull()) {
-            block.releaseOutput();
-            suspension = Suspension.OUTPUT;
+        } else {
+            context.memory.releaseText();
+            if (writer.isFull()) {
+                block.releaseOutput();
+                suspension = Suspension.OUTPUT;
+            }
+        }
+        if (suspension != null) {
+            context.reportWait(
+                    switch (suspension) {
+                        case Suspension.Completion _ -> SessionActivity.WaitEvent.ORDER;
+                        case Suspension.Input _ -> SessionActivity.WaitEvent.CLIENT_READ;
+                        case Suspension.Output _ -> SessionActivity.WaitEvent.CLIENT_WRITE;
+                        case Suspension.Worker _ -> null;
+                    });
         }
     }
 
@@ -363,10 +408,13 @@ public final class ClientSession implements AutoCloseable {
         return pending;
     }
 
-    private void fail(SqlException error) {
+    private void fail(SqlException cause) {
+        SqlException error = context.explainCancellation(cause);
         suspension = null;
         suspendedOperation = null;
-        runner.reset();
+        runner.endPortal(true);
+        context.tracker.countError(error);
+        context.memory.releaseText();
         copyCommands.abort(error);
         context.clearCancelRequest();
         // pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id.
@@ -385,5 +433,7 @@ public final class ClientSession implements AutoCloseable {
         writer.writeReadyForQuery(block.getState().indicator);
         block.releaseOutput();
         isBetweenRequests = true;
+        context.activity.transactionStatus = block.getState().indicator;
+        context.activity.isActive = false;
     }
 }

@@ -7,7 +7,8 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.Engine;
-import java.net.InetAddress;
+import dev.ordo.transaction.activity.SessionActivity;
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSessionFactory {
     private final Engine engine;
     private final LongAdder statementCount = new LongAdder();
+    private final SlowStatementLog slowLog = new SlowStatementLog();
 
     public ClientSessionFactory(Engine engine) {
         this.engine = engine;
@@ -44,18 +46,35 @@ public final class ClientSessionFactory {
      * @throws SqlException if the database or a setting is invalid
      */
     public ClientSession openSession(
-            Map<String, String> parameters, InetAddress clientAddress, int processId, ResponseWriter writer) {
+            Map<String, String> parameters,
+            InetSocketAddress clientAddress,
+            int processId,
+            ResponseWriter writer,
+            SessionActivity.Control control) {
         String databaseName = parameters.getOrDefault("database", Catalog.DATABASE_NAME);
         if (!databaseName.equals(Catalog.DATABASE_NAME)) {
             throw new SqlException(
                             SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(databaseName))
                     .withHint("The only database is \"%s\".".formatted(Catalog.DATABASE_NAME));
         }
-        SessionContext context =
-                new SessionContext(engine, writer, parameters.getOrDefault("user", ""), clientAddress, processId);
+        Role user = engine.getCatalog().getRole(parameters.getOrDefault("user", ""));
+        SessionActivity activity = new SessionActivity(
+                new SessionActivity.Identity(
+                        processId,
+                        user.oid(),
+                        user.name(),
+                        clientAddress.getAddress().getHostAddress(),
+                        clientAddress.getPort()),
+                control);
+        SessionContext context = new SessionContext(engine, writer, activity, slowLog);
         StartupOptions.extractSettings(parameters).forEach((name, value) -> context.set(name, value, false));
         context.settings.completeStartup();
+        engine.getSessions().register(activity, -1);
         return new ClientSession(context, statementCount);
+    }
+
+    public int getSiteId() {
+        return engine.getSiteId();
     }
 
     /** Returns the number of statements that the sessions have executed. */

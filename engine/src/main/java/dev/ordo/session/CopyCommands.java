@@ -12,6 +12,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.MemoryReservation;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,14 @@ final class CopyCommands {
     private final SessionContext context;
     private final TransactionBlock block;
     private final StatementPreparer preparer;
+    private final MemoryReservation bufferReservation;
     private @Nullable CopyLoad load;
 
     CopyCommands(SessionContext context, TransactionBlock block, StatementPreparer preparer) {
         this.context = context;
         this.block = block;
         this.preparer = preparer;
+        this.bufferReservation = context.engine.createMemoryReservation();
     }
 
     /** Sets the result of {@code portal}. Call it again after each suspension. */
@@ -43,10 +46,11 @@ final class CopyCommands {
             }
             load = new CopyLoad(copy, context, block, portal.isAloneInTransaction, mode);
         }
+        bufferReservation.resize(load.getBufferBytes());
         Suspension suspension = load.run(mode);
         if (suspension == null) {
             portal.result = new CommandResult("COPY " + load.getRowCount());
-            load = null;
+            endLoad();
         }
         return suspension;
     }
@@ -60,8 +64,13 @@ final class CopyCommands {
     void abort(SqlException error) {
         if (load != null) {
             load.describeFailure(error);
-            load = null;
+            endLoad();
         }
+    }
+
+    void endLoad() {
+        load = null;
+        bufferReservation.resize(0);
     }
 
     private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {

@@ -96,6 +96,10 @@ final class CopyLoad {
         block.releaseOutput();
     }
 
+    long getBufferBytes() {
+        return decoder.getBufferBytes() + partRows.array().length;
+    }
+
     long getRowCount() {
         return rowCount;
     }

@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.transaction.QueryResult;
 import java.util.ArrayList;
@@ -9,7 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** The results of the open transaction that are in the output buffer and that the client has not received. */
 final class HeldResults {
     /** The complete response to one Execute, at {@code [start, end)} of the output. */
-    private record Entry(Portal portal, QueryResult result, long maxRowCount, long start, long end) {}
+    private record Entry(
+            @Nullable List<ResultColumn> columns,
+            Formats formats,
+            QueryResult result,
+            long maxRowCount,
+            long start,
+            long end) {}
 
     private final ResponseWriter writer;
     private final List<Entry> entries = new ArrayList<>();
@@ -25,7 +32,7 @@ final class HeldResults {
         lastResponseStart = start;
         lastResponseEnd = writer.getPosition();
         if (portal.result instanceof QueryResult result) {
-            entries.add(new Entry(portal, result, maxRowCount, start, lastResponseEnd));
+            entries.add(new Entry(portal.columns, portal.formats, result, maxRowCount, start, lastResponseEnd));
         }
     }
 
@@ -53,14 +60,14 @@ final class HeldResults {
     }
 
     private void writeReplayed(Entry entry, QueryResult replayed, ValueContext context) {
-        Portal portal = entry.portal();
+
         for (long rowCount = 0; rowCount < entry.maxRowCount(); rowCount++) {
             @Nullable Object[] row = replayed.nextRow();
-            if (row == null || portal.columns == null) {
+            if (row == null || entry.columns() == null) {
                 writer.writeCommandComplete(replayed.getCommandTag());
                 return;
             }
-            writer.writeDataRow(portal.columns, portal.formats, row, context);
+            writer.writeDataRow(entry.columns(), entry.formats(), row, context);
         }
         writer.writePortalSuspended();
     }

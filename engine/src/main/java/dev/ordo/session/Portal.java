@@ -5,6 +5,7 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ final class Portal {
 
     boolean isComplete;
 
+    /** The size of the plan, if no prepared statement accounts for it. */
+    long statementBytes;
+
+    private final long parameterBytes;
+
     /** The read-only transaction of a cursor WITH HOLD, which lasts until the cursor is closed. */
     @Nullable
     Transaction ownTransaction;
@@ -64,9 +70,14 @@ final class Portal {
             long savepointSequence) {
         this.statement = statement;
         this.parameters = parameters;
+        this.parameterBytes = HeapEstimates.estimateRowBytes(parameters);
         this.columns = columns;
         this.formats = formats;
         this.savepointSequence = savepointSequence;
+    }
+
+    long estimateBytes() {
+        return statementBytes + parameterBytes + (result instanceof QueryResult rows ? rows.getBufferedBytes() : 0);
     }
 
     void setResult(QueryResult queryResult) {

@@ -25,7 +25,7 @@ final class PortalRunner {
     /** The position from which the running portal's response is still held. */
     private long responseStart;
 
-    private boolean hasBegun;
+    private @Nullable Portal runningPortal;
     private @Nullable OnlineSchemaChange schemaChange;
 
     PortalRunner(SessionContext context, TransactionBlock block, SessionCommands commands, LongAdder statementCount) {
@@ -43,7 +43,7 @@ final class PortalRunner {
             writer.writeEmptyQueryResponse();
             return null;
         }
-        if (!hasBegun) {
+        if (runningPortal == null) {
             block.checkNotFailed(portal.statement.command());
             boolean resumesRows = !portal.isComplete
                     && (portal.result instanceof QueryResult || portal.result instanceof FetchResult);
@@ -58,14 +58,26 @@ final class PortalRunner {
             suspension = writeRows(portal, maxRowCount, mode);
         }
         if (suspension == null) {
-            reset();
+            endPortal(false);
         }
         return suspension;
     }
 
-    /** Abandons the running portal. */
-    void reset() {
-        hasBegun = false;
+    @Nullable
+    Portal getRunningPortal() {
+        return runningPortal;
+    }
+
+    /** Ends the execution of the running portal, if there is one. */
+    void endPortal(boolean hasFailed) {
+        Portal portal = runningPortal;
+        if (portal != null) {
+            long rowCount = portal.columns == null && portal.result instanceof QueryResult result
+                    ? result.getRowCount()
+                    : portal.rowCount;
+            context.tracker.endStatement(portal.statement, rowCount, hasFailed);
+        }
+        runningPortal = null;
         schemaChange = null;
         context.endStatement();
     }
@@ -78,7 +90,8 @@ final class PortalRunner {
             block.markResultsReceived();
         }
         portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
-        hasBegun = true;
+        runningPortal = portal;
+        context.tracker.beginStatement(portal.statement);
         statementCount.increment();
         portal.earlierRowCount += portal.rowCount;
         portal.rowCount = 0;

@@ -289,7 +289,9 @@ final class SessionCommands {
             throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
         }
         Portal cursor = preparer.createPortal(
-                new PreparedStatement(query, null, query.getParameterTypes(), 0), portal.parameters, Formats.TEXT);
+                new PreparedStatement(query, null, query.getParameterTypes(), 0, query.getText(), null),
+                portal.parameters,
+                Formats.TEXT);
         cursor.setResult(block.beginStatement().execute(query, portal.parameters, mode));
         block.markResultsReceived();
         objects.addPortal(declaration.name(), cursor);

@@ -3,6 +3,7 @@ package dev.ordo.session;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
@@ -11,7 +12,7 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.ClientContext;
 import dev.ordo.transaction.Engine;
-import java.net.InetAddress;
+import dev.ordo.transaction.activity.SessionActivity;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,11 @@ final class SessionContext implements ClientContext {
     final ResponseWriter writer;
     final SessionSettings settings;
 
+    final SessionActivity activity;
+    final StatementTracker tracker;
+    final SessionMemory memory;
+
     private final String userName;
-    private final String clientAddress;
-    private final int processId;
     private final SessionRoles roles;
 
     private SettingValues identityValues = SettingValues.DEFAULTS;
@@ -37,17 +40,18 @@ final class SessionContext implements ClientContext {
     private SettingValues lastReportedValues = SettingValues.DEFAULTS;
     private boolean wasCurrent;
 
-    private volatile boolean isCancelRequested;
+    private volatile @Nullable SqlException cancellation;
     private boolean hasDeadline;
     private long deadlineNanos;
 
-    SessionContext(Engine engine, ResponseWriter writer, String userName, InetAddress clientAddress, int processId) {
+    SessionContext(Engine engine, ResponseWriter writer, SessionActivity activity, SlowStatementLog slowLog) {
         this.engine = engine;
         this.writer = writer;
+        this.activity = activity;
+        this.userName = activity.identity.userName();
         this.settings = new SessionSettings(userName);
-        this.userName = userName;
-        this.clientAddress = clientAddress.getHostAddress();
-        this.processId = processId;
+        this.tracker = new StatementTracker(activity, settings, engine.getStatementStatistics(), slowLog);
+        this.memory = new SessionMemory(engine, activity);
         this.roles = new SessionRoles(engine.getCatalog().getRole(userName));
     }
 
@@ -74,7 +78,8 @@ final class SessionContext implements ClientContext {
             identityValues = values;
             String clientId = values.get(Setting.CLIENT_ID);
             String identity = clientId.isEmpty()
-                    ? String.join("\0", userName, values.get(Setting.APPLICATION_NAME), clientAddress)
+                    ? String.join(
+                            "\0", userName, values.get(Setting.APPLICATION_NAME), activity.identity.clientAddress())
                     : clientId;
             clientIdentity = identity.equals(clientIdentity) ? clientIdentity : identity;
         }
@@ -98,7 +103,12 @@ final class SessionContext implements ClientContext {
 
     @Override
     public int getProcessId() {
-        return processId;
+        return activity.identity.processId();
+    }
+
+    @Override
+    public void reportWait(SessionActivity.@Nullable WaitEvent event) {
+        activity.waitEvent = event;
     }
 
     @Override
@@ -147,6 +157,10 @@ final class SessionContext implements ClientContext {
         if (setting == Setting.ROLE && value != null && !value.equals(NO_ROLE)) {
             roles.authorizeRole(engine.getCatalog(), value);
         }
+        if (setting == Setting.LOG_MIN_DURATION_STATEMENT) {
+            Catalog catalog = engine.getCatalog();
+            new AccessControl(catalog, catalog.getRole(getRoleName())).checkSuperuser("set " + name);
+        }
         if (setting == Setting.SESSION_AUTHORIZATION) {
             if (value != null && !value.equals(userName)) {
                 throw SqlException.unsupported("SET SESSION AUTHORIZATION to another user")
@@ -165,6 +179,7 @@ final class SessionContext implements ClientContext {
         }
         lastReportedValues = settings.getValues();
         wasCurrent = isCurrent;
+        activity.applicationName = lastReportedValues.get(Setting.APPLICATION_NAME);
         for (Setting setting : Setting.REPORTED) {
             String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isCurrent) : getValue(setting);
             if (!value.equals(reportedValues.put(setting, value))) {
@@ -208,19 +223,27 @@ final class SessionContext implements ClientContext {
     }
 
     /** Thread-safe. */
-    void requestCancel() {
-        isCancelRequested = true;
+    void requestCancel(SqlException error) {
+        cancellation = error;
     }
 
     void clearCancelRequest() {
-        if (isCancelRequested) {
-            isCancelRequested = false;
+        if (cancellation != null) {
+            cancellation = null;
         }
+    }
+
+    /** A termination unwinds the statement as 57014, which WHEN OTHERS does not catch. The client gets the real cause. */
+    SqlException explainCancellation(SqlException error) {
+        SqlException cause = cancellation;
+        return cause != null && cause.state() != error.state() && error.state() == SqlState.QUERY_CANCELED
+                ? cause
+                : error;
     }
 
     @Override
     public void checkInterrupted() {
-        if (isCancelRequested) {
+        if (cancellation != null) {
             throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
         }
         if (hasDeadline && System.nanoTime() - deadlineNanos > 0) {

@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,6 +13,21 @@ final class SessionObjects {
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new HashMap<>(4);
+    private final SessionMemory memory;
+    private long unnamedStatementBytes;
+
+    SessionObjects(SessionMemory memory) {
+        this.memory = memory;
+    }
+
+    /** Returns the heap that the portals and the unnamed statement take. */
+    long estimateBytes() {
+        long byteCount = unnamedStatementBytes;
+        for (Map.Entry<String, Portal> entry : portals.entrySet()) {
+            byteCount += entry.getKey().length() + entry.getValue().estimateBytes();
+        }
+        return byteCount;
+    }
 
     void addStatement(String name, PreparedStatement statement) {
         if (!name.isEmpty() && statements.containsKey(name)) {
@@ -19,6 +35,11 @@ final class SessionObjects {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"%s\" already exists".formatted(name));
         }
         checkCount(name, statements.size(), "maxPreparedStatementCount", MAX_STATEMENT_COUNT);
+        if (name.isEmpty()) {
+            unnamedStatementBytes = statement.longTextBytes();
+        } else {
+            memory.retainStatement(name, statement);
+        }
         statements.put(name, statement);
     }
 
@@ -32,11 +53,16 @@ final class SessionObjects {
     }
 
     void removeStatement(String name) {
-        statements.remove(name);
+        PreparedStatement statement = statements.remove(name);
+        if (name.isEmpty()) {
+            unnamedStatementBytes = 0;
+        } else if (statement != null) {
+            memory.releaseStatement(name, statement);
+        }
     }
 
     void removeNamedStatements() {
-        statements.keySet().removeIf(name -> !name.isEmpty());
+        statements.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::removeStatement);
     }
 
     void addPortal(String name, Portal portal) {
@@ -44,6 +70,11 @@ final class SessionObjects {
             throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
         }
         checkCount(name, portals.size(), "maxPortalCount", MAX_PORTAL_COUNT);
+        if (!name.isEmpty()) {
+            // A named portal can outlive its statement.
+            portal.statementBytes = HeapEstimates.estimatePlanBytes(portal.statement.text());
+            memory.checkLimit("cursors", estimateBytes() + name.length() + portal.estimateBytes());
+        }
         Portal replaced = portals.put(name, portal);
         if (replaced != null) {
             replaced.close();
@@ -56,6 +87,10 @@ final class SessionObjects {
             throw new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist".formatted(name));
         }
         return portal;
+    }
+
+    boolean containsPortal(Portal portal) {
+        return portals.containsValue(portal);
     }
 
     void closePortal(String name) {

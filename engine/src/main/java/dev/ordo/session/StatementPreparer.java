@@ -68,7 +68,8 @@ final class StatementPreparer {
         SessionStatement command = parsed.command();
         if (command == null) {
             PreparedSql sql = prepareSql(parsed, declaredTypes, mode);
-            return new PreparedStatement(sql, null, sql.getParameterTypes(), parsed.offset());
+            return new PreparedStatement(
+                    sql, null, sql.getParameterTypes(), parsed.offset(), sql.getText(), context.tracker.getEntry(sql));
         }
         if (command instanceof SessionStatement.DeclareCursor declaration) {
             PreparedSql query = prepareSql(ScriptStatement.of(declaration.query()), declaredTypes, mode);
@@ -76,11 +77,13 @@ final class StatementPreparer {
                     query,
                     command,
                     query.getParameterTypes(),
-                    declaration.query().offset());
+                    declaration.query().offset(),
+                    parsed.text(),
+                    context.tracker.getEntry(query));
         }
         List<SqlType> parameterTypes = new ArrayList<>();
         declaredTypes.forEach(type -> parameterTypes.add(type != null ? type : Types.TEXT));
-        return new PreparedStatement(null, command, parameterTypes, 0);
+        return new PreparedStatement(null, command, parameterTypes, 0, parsed.text(), null);
     }
 
     PreparedSql prepareSql(ScriptStatement parsed, List<@Nullable SqlType> declaredTypes, ReadMode mode) {

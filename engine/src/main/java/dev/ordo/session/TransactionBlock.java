@@ -42,12 +42,14 @@ final class TransactionBlock {
     private record Savepoint(
             String name,
             long sequence,
+            long cumulativeBytes,
             int engineSavepoint,
             int lockCount,
             SessionSettings.Checkpoint settings,
             DeferredConstraints.Modes constraintModes) {}
 
     private static final int MAX_SAVEPOINT_COUNT = 100_000;
+    private static final int SAVEPOINT_BYTES = 200;
 
     final HeldResults heldResults;
     final SessionValueContext valueContext;
@@ -96,6 +98,15 @@ final class TransactionBlock {
         return state == State.IMPLICIT
                 && (transaction == null || !transaction.hasSnapshot())
                 && context.settings.getValues().get(Setting.REQUEST_ID).isEmpty();
+    }
+
+    /** Returns the heap that the transaction holds outside the site's budget for transactions. */
+    long estimateBytes() {
+        return getSavepointBytes() + (transaction == null ? 0 : transaction.getUnreservedBytes());
+    }
+
+    private long getSavepointBytes() {
+        return savepoints.isEmpty() ? 0 : savepoints.getLast().cumulativeBytes();
     }
 
     long getSavepointSequence() {
@@ -233,13 +244,20 @@ final class TransactionBlock {
                 return null;
             }
             consumesRequestId |= transaction.hasRunUpdate();
+            if (transaction.hasWrites()) {
+                context.tracker.beginCommit();
+            }
             outcome = transaction.commit(mode);
         }
         if (!outcome.isDone()) {
             return new Suspension.Completion(outcome);
         }
+        context.tracker.endCommit(!outcome.isCompletedExceptionally() && connection.wasReplayed(outcome.resultNow()));
         if (outcome.isCompletedExceptionally()) {
             Throwable failure = outcome.exceptionNow();
+            if (failure instanceof SqlException error) {
+                context.tracker.countError(error);
+            }
             if (state == State.IMPLICIT) {
                 heldResults.retractLastResponse();
             }
@@ -310,6 +328,7 @@ final class TransactionBlock {
                 ? transaction.getOptions().requestId()
                 : context.settings.getValues().get(Setting.REQUEST_ID);
         context.settings.endTransaction(isCommit);
+        context.tracker.endTransaction();
         connection.releaseTransactionLocks(0);
         if (consumesRequestId && requestId != null) {
             context.settings.consumeRequestId(requestId);
@@ -330,12 +349,22 @@ final class TransactionBlock {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the transaction exceeds maxSavepointCount=" + MAX_SAVEPOINT_COUNT);
         }
+        SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
+        boolean sharesSettings =
+                !savepoints.isEmpty() && savepoints.getLast().settings().equals(settings);
+        long cumulativeBytes = getSavepointBytes()
+                + SAVEPOINT_BYTES
+                + (sharesSettings
+                        ? 0
+                        : settings.current().getByteCount() + settings.session().getByteCount());
+        context.memory.checkLimit("savepoints", cumulativeBytes);
         savepoints.add(new Savepoint(
                 name,
                 ++savepointSequence,
+                cumulativeBytes,
                 getTransaction().createSavepoint(),
                 connection.getTransactionLockCount(),
-                context.settings.createCheckpoint(),
+                settings,
                 getTransaction().getConstraintModes()));
     }
 
@@ -374,6 +403,7 @@ final class TransactionBlock {
     void close() {
         rollback();
         objects.closeAllPortals();
+        objects.removeNamedStatements();
         connection.close();
     }
 }

@@ -13,6 +13,7 @@ import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.transaction.activity.SessionActivity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -125,12 +126,14 @@ final class AdvisoryLocks {
 
     private boolean awaitGrant(Lock lock, long ticket, long startNanos) {
         site.lockWaitersByTicket.put(ticket, Thread.currentThread());
+        client.reportWait(SessionActivity.WaitEvent.ADVISORY_LOCK);
         try {
             while (table.isQueued(ticket)) {
                 pauseWait(lock, startNanos);
             }
         } finally {
             site.lockWaitersByTicket.remove(ticket);
+            client.reportWait(null);
         }
         if (!table.isGranted(ticket)) {
             return false;

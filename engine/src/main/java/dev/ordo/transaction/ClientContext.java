@@ -4,6 +4,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.transaction.activity.SessionActivity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,9 @@ public interface ClientContext {
     default void sendStaleWarning(SqlException warning) {
         sendNotice("WARNING", warning);
     }
+
+    /** Reports what the running statement waits for, or null at the end of the wait. */
+    default void reportWait(SessionActivity.@Nullable WaitEvent event) {}
 
     /** Returns {@code lock_timeout}, or 0 for the default. */
     default long getLockTimeoutNanos() {

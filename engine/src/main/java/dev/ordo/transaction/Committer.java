@@ -94,6 +94,7 @@ final class Committer {
     private final class PendingCommit {
         final CompletableFuture<Long> future = new CompletableFuture<>();
         final RecordingTransaction transaction;
+        final Connection connection;
         final Attachments.LocalClient client;
         final String roleName;
         final ReadGate gate;
@@ -111,6 +112,7 @@ final class Committer {
                 List<byte[]> chunks) {
             this.chunks = chunks;
             this.transaction = transaction;
+            this.connection = connection;
             this.client = connection.getLocalClient();
             this.roleName = connection.client.getRoleName();
             this.gate = gate;
@@ -227,6 +229,7 @@ final class Committer {
                 return;
             }
             if (outcome instanceof Outcome.Replayed replayed) {
+                connection.replayedSeqno = seqno;
                 replaceHeldResults(replayed.results());
             }
             site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {

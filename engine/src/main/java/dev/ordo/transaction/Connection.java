@@ -22,6 +22,9 @@ public final class Connection implements AutoCloseable {
     @Nullable
     Long lastSequenceValue;
 
+    /** The seqno of the last commit that went through replay. */
+    volatile long replayedSeqno = -1;
+
     private Attachments.@Nullable LocalClient localClient;
     private @Nullable AdvisoryLocks locks;
 
@@ -65,6 +68,11 @@ public final class Connection implements AutoCloseable {
             localClient = cached;
         }
         return cached;
+    }
+
+    /** Returns whether the connection's last commit, at seqno, went through replay. */
+    public boolean wasReplayed(long seqno) {
+        return seqno == replayedSeqno;
     }
 
     /** Returns the number of transaction-level advisory locks that the session holds. */

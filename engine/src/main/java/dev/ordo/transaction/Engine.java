@@ -20,6 +20,8 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
+import dev.ordo.transaction.activity.SessionRegistry;
+import dev.ordo.transaction.activity.StatementStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +111,23 @@ public final class Engine implements AutoCloseable {
 
     public long getAppliedSeqno() {
         return site.store.getPublishedSeqno();
+    }
+
+    public int getSiteId() {
+        return site.config.siteId();
+    }
+
+    public SessionRegistry getSessions() {
+        return site.sessions;
+    }
+
+    public StatementStatistics getStatementStatistics() {
+        return site.statements;
+    }
+
+    /** Returns an empty reservation in the memory budget of transactions. */
+    public MemoryReservation createMemoryReservation() {
+        return new MemoryReservation(site.memory);
     }
 
     public SqlEngine getSqlEngine() {

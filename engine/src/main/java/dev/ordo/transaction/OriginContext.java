@@ -4,7 +4,6 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.TransactionLocks;
-import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -21,12 +20,12 @@ import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.StatementTexts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +157,8 @@ final class OriginContext implements ExecutionContext {
         if (!isReplayable
                 || executionNanos > MAX_REPLAYED_NANOS
                 || chargedRowCount > Replayer.MAX_ROW_COUNT
-                || mayHoldPassword(statement)) {
+                // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
+                || StatementTexts.mayHoldPassword(statement)) {
             return null;
         }
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
@@ -172,12 +172,6 @@ final class OriginContext implements ExecutionContext {
                 values,
                 result,
                 noticeByteCount > 0);
-    }
-
-    /** A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either. */
-    private static boolean mayHoldPassword(PreparedSql statement) {
-        return (statement.isDdl() || statement.getStatement() instanceof Statement.Do)
-                && statement.getText().toLowerCase(Locale.ROOT).contains("password");
     }
 
     boolean hasDeferredChecks() {
@@ -417,7 +411,9 @@ final class OriginContext implements ExecutionContext {
     /** Returns whether the session holds lock. */
     boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits) {
         requireWorker();
+        long startNanos = connection.site.scheduler.getNanoTime();
         AdvisoryLocks.Grant grant = connection.getLocks().acquire(lock, waits);
+        executionNanos -= connection.site.scheduler.getNanoTime() - startNanos; // Replay does not wait.
         if (grant != AdvisoryLocks.Grant.REFUSED && transaction instanceof RecordingTransaction recording) {
             lockVisibility.handleGrant(recording, grant == AdvisoryLocks.Grant.AFTER_WAIT);
         }

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 public final class QueryResult implements StatementResult {
     private final BufferedResult buffered;
     private final @Nullable StatementResult remainder;
+    private final long bufferedBytes;
     private int nextRowIndex;
     private @Nullable BufferedResult replayed;
 
-    QueryResult(BufferedResult buffered, @Nullable StatementResult remainder) {
+    QueryResult(BufferedResult buffered, long bufferedBytes, @Nullable StatementResult remainder) {
         this.buffered = buffered;
+        this.bufferedBytes = bufferedBytes;
         this.remainder = remainder;
     }
 
@@ -30,7 +32,7 @@ public final class QueryResult implements StatementResult {
      * that was still held at the commit can be replaced, and then the client must get the replacement.
      */
     public @Nullable QueryResult getReplayedResult() {
-        return replayed == null ? null : new QueryResult(replayed, null);
+        return replayed == null ? null : new QueryResult(replayed, bufferedBytes, null);
     }
 
     @Override
@@ -57,6 +59,11 @@ public final class QueryResult implements StatementResult {
         if (remainder != null) {
             remainder.close();
         }
+    }
+
+    /** Returns an estimate of the heap that the rows in memory take. */
+    public long getBufferedBytes() {
+        return bufferedBytes;
     }
 
     BufferedResult getBuffered() {

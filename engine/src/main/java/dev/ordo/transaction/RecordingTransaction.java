@@ -321,13 +321,20 @@ final class RecordingTransaction extends BufferedTransaction {
         readByteCount = 0;
     }
 
-    /** The first {@link #RESERVATION_BYTES} of a transaction are free, so small ones never touch the shared budget. */
-    private boolean tryReserveMemory(int addedByteCount) {
-        long neededByteCount = addedByteCount
-                + readByteCount
+    long getUnreservedByteCount() {
+        return Math.max(0, estimateByteCount() - reservedByteCount);
+    }
+
+    private long estimateByteCount() {
+        return readByteCount
                 + (long) reads.size() * READ_OVERHEAD_BYTES
                 + getWriteByteCount()
                 + (long) getWriteCount() * WRITE_OVERHEAD_BYTES;
+    }
+
+    /** The first {@link #RESERVATION_BYTES} count toward the session, so small transactions never touch the shared budget. */
+    private boolean tryReserveMemory(int addedByteCount) {
+        long neededByteCount = addedByteCount + estimateByteCount();
         long missingByteCount = neededByteCount - RESERVATION_BYTES - reservedByteCount;
         if (missingByteCount <= 0) {
             return true;

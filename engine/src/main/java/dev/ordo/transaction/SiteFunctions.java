@@ -10,6 +10,7 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.transaction.activity.SessionActivity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL functions that depend on the session or the site. They run on a worker, and are never replayed. */
@@ -48,6 +50,7 @@ final class SiteFunctions {
             addLockFunctions(keyTypes, false);
             addLockFunctions(keyTypes, true);
         }
+        addActivityFunctions();
         addClusterFunctions();
         for (SiteFunction function : extraFunctions) {
             add(function.signature(), (arguments, connection) -> function.body().call(arguments, connection.client));
@@ -104,6 +107,34 @@ final class SiteFunctions {
                 keyTypes,
                 Types.BOOL,
                 (key, connection) -> connection.getLocks().release(createSessionLock(key, isShared)));
+    }
+
+    private void addActivityFunctions() {
+        addInterruptFunction("pg_cancel_backend", SessionActivity.Control::cancelStatement);
+        addInterruptFunction(
+                "pg_terminate_backend",
+                control -> control.terminate(new SqlException(
+                        SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command")));
+        add(new SiteObjects.Function("pg_stat_statements_reset", List.of(), Types.VOID, true), (_, connection) -> {
+            connection.site.statements.reset();
+            return VOID;
+        });
+    }
+
+    private void addInterruptFunction(String name, Consumer<SessionActivity.Control> action) {
+        add(name, List.of(Types.INT4), Types.BOOL, (arguments, connection) -> {
+            int processId = ((Long) arguments[0]).intValue();
+            SessionActivity.Control control = new ActivityRelations(connection).findControl(processId);
+            if (control != null) {
+                action.accept(control);
+            } else {
+                connection.client.sendNotice(
+                        "WARNING",
+                        new SqlException(
+                                SqlState.WARNING, "pid=%d is not a session of this site".formatted(processId)));
+            }
+            return control != null;
+        });
     }
 
     private void addClusterFunctions() {

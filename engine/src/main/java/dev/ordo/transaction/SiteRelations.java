@@ -23,6 +23,8 @@ final class SiteRelations {
     private static final String STATISTICS = "ordo_statistics";
 
     static final List<SiteObjects.Relation> SIGNATURES = List.of(
+            ActivityRelations.ACTIVITY_SIGNATURE,
+            ActivityRelations.STATEMENTS_SIGNATURE,
             new SiteObjects.Relation(
                     SITES,
                     List.of(
@@ -49,6 +51,8 @@ final class SiteRelations {
     static List<@Nullable Object[]> readRows(String name, OriginContext context) {
         SiteServices site = context.getConnection().site;
         return switch (name) {
+            case ActivityRelations.ACTIVITY -> new ActivityRelations(context.getConnection()).readSessions();
+            case ActivityRelations.STATEMENTS -> new ActivityRelations(context.getConnection()).readStatements();
             case SITES -> readSites(site);
             case HOT_ROWS -> readHotRows(site, context);
             case STATISTICS -> readStatistics(site);

@@ -34,6 +34,8 @@ import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
+import dev.ordo.transaction.activity.SessionRegistry;
+import dev.ordo.transaction.activity.StatementStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,6 +52,8 @@ final class SiteServices {
     final Scheduler scheduler;
     final Counters counters = new Counters();
     final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+    final SessionRegistry sessions = new SessionRegistry(Runtime.getRuntime().maxMemory() / 4);
+    final StatementStatistics statements = new StatementStatistics();
     final HotRows hotRows = new HotRows();
 
     /** The workers that wait for an advisory lock. */

@@ -7,7 +7,6 @@ import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.RequestTable;
@@ -15,9 +14,9 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +46,11 @@ public final class Transaction {
     /** A transaction whose results exceed this size stops keeping them, and is not replayed. */
     private static final int MAX_RETAINED_BYTES = 1 << 20;
 
-    private static final int VALUE_OVERHEAD_BYTES = 24;
+    /** The same for its parameters and the plans of its long statements. */
+    private static final int MAX_CAPTURED_BYTES = 8 << 20;
+
+    /** Shorter statements usually share a cached plan. */
+    private static final int LONG_TEXT_LENGTH = 2048;
 
     private final Connection connection;
     private final SiteServices site;
@@ -65,6 +68,7 @@ public final class Transaction {
     private boolean isSnapshotStale;
 
     private long retainedByteCount;
+    private long capturedByteCount;
     private boolean isEnded;
 
     /** Whether DML or DDL has run, even on no row. A query counts only by its writes: it may just call nextval. */
@@ -103,6 +107,13 @@ public final class Transaction {
     /** Returns whether the transaction has written anything. */
     public boolean hasWrites() {
         return recording != null && recording.getWriteCount() > 0;
+    }
+
+    /** Returns an estimate of the heap that it holds outside the site's budget for transactions. */
+    public long getUnreservedBytes() {
+        return Math.min(retainedByteCount, MAX_RETAINED_BYTES)
+                + Math.min(capturedByteCount, MAX_CAPTURED_BYTES)
+                + (recording == null ? 0 : recording.getUnreservedByteCount());
     }
 
     /** Returns the number of keys written so far. */
@@ -200,6 +211,14 @@ public final class Transaction {
         QueryResult result = runGuarded(current, mode, () -> runStatement(statement, parameters, current));
         hasRunUpdate |=
                 isUpdate && result.isBuffered() && !result.getCommandTag().startsWith("SELECT");
+        if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
+            String text = statement.getText();
+            capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
+                    + (text.length() > LONG_TEXT_LENGTH ? HeapEstimates.estimatePlanBytes(text) : 0);
+            if (capturedByteCount > MAX_CAPTURED_BYTES) {
+                current.disableReplay();
+            }
+        }
         current.endStep(current.isRecording() ? context.captureStatement(statement, parameters, result) : null);
         return result;
     }
@@ -410,13 +429,14 @@ public final class Transaction {
         long byteCount = 0;
         for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
             rows.add(row);
-            byteCount += estimateRowBytes(row);
+            byteCount += HeapEstimates.estimateRowBytes(row);
             if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
                 if (current.getReadMode() == ReadMode.NON_BLOCKING) {
                     throw WouldBlockException.INSTANCE;
                 }
                 current.disableReplay(); // Its later reads interleave with those of other statements.
-                return new QueryResult(new BufferedResult(rows, rows.size(), ""), new Remainder(source, current));
+                return new QueryResult(
+                        new BufferedResult(rows, rows.size(), ""), byteCount, new Remainder(source, current));
             }
         }
         BufferedResult buffered = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
@@ -426,27 +446,7 @@ public final class Transaction {
         if (retainedByteCount > MAX_RETAINED_BYTES) {
             current.disableReplay();
         }
-        return new QueryResult(buffered, null);
-    }
-
-    private static long estimateRowBytes(@Nullable Object[] row) {
-        long byteCount = 0;
-        for (Object value : row) {
-            byteCount += estimateValueBytes(value);
-        }
-        return byteCount;
-    }
-
-    private static long estimateValueBytes(@Nullable Object value) {
-        return VALUE_OVERHEAD_BYTES
-                + switch (value) {
-                    case String text -> text.length();
-                    case byte[] bytes -> bytes.length;
-                    case Jsonb document -> estimateValueBytes(document.root());
-                    case Map<?, ?> members -> estimateRowBytes(members.values().toArray());
-                    case List<?> members -> estimateRowBytes(members.toArray());
-                    case null, default -> 0;
-                };
+        return new QueryResult(buffered, byteCount, null);
     }
 
     private void closeRemainders() {

@@ -10,7 +10,9 @@ import dev.ordo.session.ResponseWriter;
 import dev.ordo.session.Suspension;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.activity.SessionActivity;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** A client that is told that its request has committed sees that commit at all of its sites. */
 class DuplicateVisibilityTest {
+    private int lastProcessId;
     private final VirtualCluster cluster = new VirtualCluster(3);
 
     /** Runs text in a new session of the client "app" at the site, and returns the errors. */
@@ -31,7 +34,11 @@ class DuplicateVisibilityTest {
         });
         try (ClientSession session = new ClientSessionFactory(cluster.getSite(siteId).engine)
                 .openSession(
-                        Map.of("user", "ordo", "ordo.client_id", "app"), InetAddress.getLoopbackAddress(), 1, writer)) {
+                        Map.of("user", "ordo", "ordo.client_id", "app"),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 1),
+                        ++lastProcessId,
+                        writer,
+                        Reflection.newProxy(SessionActivity.Control.class, (_, _, _) -> null))) {
             session.query(text);
             while (session.getSuspension() != null) {
                 if (session.getSuspension() instanceof Suspension.Completion(var future)) {

@@ -69,6 +69,10 @@ final class MessageReader {
         isReservedMessageComplete = false;
     }
 
+    int getCapacity() {
+        return buffer.length;
+    }
+
     /** Returns the number of bytes that follow the current message. */
     int getBufferedLength() {
         return end - messageEnd;

@@ -49,11 +49,18 @@ final class MessageWriter implements ResponseWriter {
         byte[] bytes = buffer.array();
         int heldLength = buffer.size() - releasedLength;
         ByteBuf released = allocator.ioBuffer(releasedLength).writeBytes(bytes, 0, releasedLength);
+        if (bytes.length > 4 * FULL_BYTES) {
+            buffer = new ByteWriter(INITIAL_CAPACITY);
+        }
         buffer.truncate(0);
         buffer.writeBytes(bytes, releasedLength, heldLength);
         basePosition += releasedLength;
         releasedLength = 0;
         return released;
+    }
+
+    int getCapacity() {
+        return buffer.array().length;
     }
 
     /** Frees a large buffer that is empty. */

@@ -1,8 +1,10 @@
 package dev.ordo.pgwire;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +20,12 @@ final class ServerState {
     /** The limit on connections that have not authenticated yet. */
     private static final int MAX_STARTUP_COUNT = 10_000;
 
-    final Semaphore startupPermits = new Semaphore(MAX_STARTUP_COUNT);
+    /** A process id is the site's id times this plus a counter, so that it names no session of another site. */
+    private static final int PROCESS_IDS_PER_SITE = 10_000_000;
+
+    final Semaphore startupPermits;
+
+    private final int maxSessionCount;
 
     /** The bytes that the large messages of all connections may have in all: a 32nd of the heap. */
     final Semaphore largeMessageBudget;
@@ -39,6 +46,11 @@ final class ServerState {
         this.config = config;
         this.sessionFactory = sessionFactory;
         this.workers = workers;
+        // The last quarter of the file descriptors is for the store, the log and the peers.
+        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        this.maxSessionCount = (int) Math.min(config.maxConnections(), descriptorCount * 5 / 8);
+        this.startupPermits = new Semaphore((int) Math.min(MAX_STARTUP_COUNT, descriptorCount / 8));
         this.largeMessageBudget = new Semaphore(
                 Math.clamp(Runtime.getRuntime().maxMemory() / 32, config.maxMessageBytes(), Integer.MAX_VALUE));
     }
@@ -46,14 +58,16 @@ final class ServerState {
     /** Returns the session's process id, or throws if the server accepts no further session. */
     synchronized int registerSession(SessionHandler session) {
         checkNotDraining();
-        if (sessionsByProcessId.size() >= config.maxConnections()) {
+        if (sessionsByProcessId.size() >= maxSessionCount) {
             refusedConnectionCount.increment();
             throw new SqlException(
-                    SqlState.TOO_MANY_CONNECTIONS,
-                    "too many clients: the site has maxConnections=%d sessions".formatted(config.maxConnections()));
+                            SqlState.TOO_MANY_CONNECTIONS,
+                            "too many clients: the site has maxConnections=%d sessions".formatted(maxSessionCount))
+                    .withHint("The limit is client.max_connections, and at most 5/8 of the limit on open files.");
         }
         do {
-            lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
+            lastProcessId =
+                    sessionFactory.getSiteId() * PROCESS_IDS_PER_SITE + (lastProcessId + 1) % PROCESS_IDS_PER_SITE;
         } while (sessionsByProcessId.putIfAbsent(lastProcessId, session) != null);
         return lastProcessId;
     }

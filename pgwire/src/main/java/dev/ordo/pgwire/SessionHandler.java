@@ -4,8 +4,9 @@ import dev.ordo.session.ClientSession;
 import dev.ordo.session.Suspension;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.activity.SessionActivity;
 import io.netty.channel.ChannelHandlerContext;
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * operation is suspended, later messages stay in the input buffer, and a full input buffer stops the reading.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks only schedule tasks on the event loop.
-final class SessionHandler extends ConnectionHandler {
+final class SessionHandler extends ConnectionHandler implements SessionActivity.Control {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final int MAX_WAITING_INPUT_BYTES = 256 << 10;
 
@@ -45,12 +46,14 @@ final class SessionHandler extends ConnectionHandler {
     private long idleDeadlineNanos;
     private long idleTimerDeadlineNanos;
     private @Nullable Future<?> idleTimer;
+    private @Nullable SqlException terminationError;
 
-    SessionHandler(ConnectionHandler startup, Map<String, String> parameters, InetAddress clientAddress) {
+    SessionHandler(ConnectionHandler startup, Map<String, String> parameters) {
         super(startup.server, startup.channel, startup.reader, startup.writer);
         this.processId = server.registerSession(this);
         try {
-            this.session = server.sessionFactory.openSession(parameters, clientAddress, processId, writer);
+            this.session = server.sessionFactory.openSession(
+                    parameters, (InetSocketAddress) channel.remoteAddress(), processId, writer, this);
         } catch (RuntimeException e) {
             server.unregisterSession(processId);
             throw e;
@@ -69,6 +72,24 @@ final class SessionHandler extends ConnectionHandler {
         if (clientSecretKey == secretKey) {
             session.cancel();
         }
+    }
+
+    @Override
+    public void cancelStatement() {
+        channel.eventLoop().execute(() -> session.cancel());
+    }
+
+    @Override
+    public void terminate(SqlException error) {
+        channel.eventLoop().execute(() -> {
+            terminationError = error;
+            session.cancel(error);
+            if (state == State.AWAITING_WRITABILITY) {
+                close();
+            } else {
+                processInput();
+            }
+        });
     }
 
     /** Makes an idle session notice that the server is draining. Thread-safe. */
@@ -115,6 +136,9 @@ final class SessionHandler extends ConnectionHandler {
     private void handleMessages() {
         for (int messageCount = 0; messageCount < MAX_CONSECUTIVE_MESSAGES; messageCount++) {
             Suspension suspension = session.getSuspension();
+            if (terminationError != null && !(suspension instanceof Suspension.Completion)) {
+                throw terminationError;
+            }
             if (suspension != null && !session.isCopyingIn()) {
                 suspend(suspension);
                 return;
@@ -144,11 +168,19 @@ final class SessionHandler extends ConnectionHandler {
             reader.trim();
             writer.trim();
         }
+        reportMemory();
         startIdleTimeout();
+    }
+
+    private void reportMemory() {
+        if (!isClosing && channel.isActive()) {
+            session.reportMemory(channel.bytesBeforeWritable() + reader.getCapacity() + writer.getCapacity());
+        }
     }
 
     private void suspend(Suspension suspension) {
         sendOutput();
+        reportMemory();
         switch (suspension) {
             case Suspension.Completion(var future) -> {
                 state = State.AWAITING_CALLBACK;

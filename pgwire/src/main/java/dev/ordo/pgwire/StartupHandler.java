@@ -171,7 +171,7 @@ final class StartupHandler extends ConnectionHandler {
         server.checkNotDraining();
         writer.writeAuthenticationSuccess(serverFinalMessage);
         isAuthenticated = true;
-        SessionHandler session = new SessionHandler(this, parameters, getClientAddress());
+        SessionHandler session = new SessionHandler(this, parameters);
         channel.pipeline().replace(this, null, session);
         session.start();
     }

@@ -70,6 +70,11 @@ public final class CopyRowDecoder {
         return reader.lineNumber;
     }
 
+    /** Returns the size of the undecoded data, and of a row's unescaped copy. */
+    public long getBufferBytes() {
+        return 2L * reader.buffer.length;
+    }
+
     /** Adds the last row's line number to {@code error}, and returns it. */
     public SqlException addLineContext(SqlException error) {
         return error.withContext((error.context() == null ? "" : error.context() + "\n")

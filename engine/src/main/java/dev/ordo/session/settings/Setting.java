@@ -31,6 +31,10 @@ public enum Setting {
     IDLE_SESSION_TIMEOUT("idle_session_timeout", "0", SettingParsers::parseDuration),
     INTERVAL_STYLE("IntervalStyle", "postgres", chooseFrom("postgres", "iso_8601")),
     LOCK_TIMEOUT("lock_timeout", "0", SettingParsers::parseDuration),
+    LOG_MIN_DURATION_STATEMENT(
+            "log_min_duration_statement",
+            "1s",
+            value -> value.equals("-1") ? value : SettingParsers.parseDuration(value)),
     ROLE("role", "none", UnaryOperator.identity()),
     SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
     SESSION_AUTHORIZATION("session_authorization", "", UnaryOperator.identity()),

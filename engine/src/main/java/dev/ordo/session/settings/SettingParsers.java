@@ -18,6 +18,7 @@ final class SettingParsers {
             List.of("debug5", "debug4", "debug3", "debug2", "debug", "debug1", "log", "notice", "warning", "error");
 
     private static final int MAX_IDENTIFIER_LENGTH = 256;
+    private static final int MAX_SEARCH_PATH_LENGTH = 8192;
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{0,9})?)\\s*(ms|s|min|h|d)?\\s*");
     private static final List<String> DURATION_UNITS = List.of("d", "h", "min", "s", "ms");
     private static final long[] DURATION_UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1000, 1};
@@ -118,6 +119,9 @@ final class SettingParsers {
 
     /** Returns the schema names of a {@code search_path} value. */
     static List<String> splitSearchPath(String value) {
+        if (value.length() > MAX_SEARCH_PATH_LENGTH) {
+            throw createError("search_path must have at most %d characters".formatted(MAX_SEARCH_PATH_LENGTH));
+        }
         List<String> names = new ArrayList<>();
         Matcher item = SCHEMA_NAME.matcher(value);
         int end = 0;

@@ -19,6 +19,9 @@ public final class SettingValues {
     public static final SettingValues DEFAULTS = new SettingValues(new EnumMap<>(Setting.class), Map.of(), null);
 
     private static final int MAX_CUSTOM_SETTING_COUNT = 1000;
+    private static final int MAX_BYTES = 4 << 20;
+    private static final int BASE_BYTES = 768;
+    private static final int ENTRY_BYTES = 64;
 
     private final EnumMap<Setting, String> values;
     private final Map<String, String> customValues;
@@ -27,6 +30,8 @@ public final class SettingValues {
     private final List<String> searchPath;
     private final ReadConsistency readConsistency;
     private final long minSeqno;
+    private final long byteCount;
+    private final long slowStatementNanos;
     private final long statementTimeoutNanos;
     private final long idleInTransactionTimeoutNanos;
     private final long idleSessionTimeoutNanos;
@@ -36,6 +41,16 @@ public final class SettingValues {
             EnumMap<Setting, String> values, Map<String, String> customValues, @Nullable SettingValues base) {
         this.values = values;
         this.customValues = customValues;
+        byteCount = estimateBytes(values, customValues);
+        if (byteCount > MAX_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "the session's settings exceed maxBytes=" + MAX_BYTES);
+        }
+        slowStatementNanos = derive(
+                Setting.LOG_MIN_DURATION_STATEMENT,
+                value -> value.equals("-1") ? Long.MAX_VALUE : parseNanos(Setting.LOG_MIN_DURATION_STATEMENT),
+                base,
+                SettingValues::getSlowStatementNanos);
         timeZone = derive(Setting.TIME_ZONE, SqlTimeZone::parse, base, SettingValues::getTimeZone);
         searchPath = derive(Setting.SEARCH_PATH, SettingParsers::splitSearchPath, base, SettingValues::getSearchPath);
         readConsistency = ReadConsistency.valueOf(get(Setting.READ_MODE).toUpperCase(Locale.ROOT));
@@ -44,6 +59,19 @@ public final class SettingValues {
         statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
         idleSessionTimeoutNanos = parseNanos(Setting.IDLE_SESSION_TIMEOUT);
+    }
+
+    private static long estimateBytes(Map<Setting, String> values, Map<String, String> customValues) {
+        long byteCount = BASE_BYTES;
+        for (String value : values.values()) {
+            byteCount += value.length();
+        }
+        for (Map.Entry<String, String> entry : customValues.entrySet()) {
+            byteCount += (long) ENTRY_BYTES
+                    + entry.getKey().length()
+                    + entry.getValue().length();
+        }
+        return byteCount;
     }
 
     private <T> T derive(
@@ -115,6 +143,16 @@ public final class SettingValues {
 
     public ReadConsistency getReadConsistency() {
         return readConsistency;
+    }
+
+    /** Returns an estimate of the heap that the values take. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the duration from which a statement is logged. */
+    public long getSlowStatementNanos() {
+        return slowStatementNanos;
     }
 
     public long getMinSeqno() {

@@ -1,0 +1,101 @@
+package dev.ordo.session;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.Engine;
+import dev.ordo.transaction.MemoryReservation;
+import dev.ordo.transaction.activity.HeapEstimates;
+import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.activity.SessionRegistry;
+
+/** Accounts for the heap of one session: what it keeps toward the registry, and a long text toward the site's budget. */
+final class SessionMemory {
+    /** The registry hears of changes in steps of this size, so that ordinary requests never take its lock. */
+    private static final int STEP_BYTES = SessionRegistry.SESSION_BYTES;
+
+    /** The plan of a shorter text takes at most a few hundred KiB, and only while a thread works on it. */
+    private static final int MAX_UNRESERVED_TEXT_LENGTH = 2048;
+
+    private static final int NAMED_OBJECT_BYTES = 160;
+
+    private final SessionRegistry registry;
+    private final SessionActivity activity;
+    private final MemoryReservation textReservation;
+    private long planBytes;
+    private long statementBytes;
+    private long reportedBytes;
+
+    SessionMemory(Engine engine, SessionActivity activity) {
+        this.registry = engine.getSessions();
+        this.activity = activity;
+        this.textReservation = engine.createMemoryReservation();
+    }
+
+    /** Returns the size of a long text's plan, and 0 for a short one. */
+    static long estimateLongText(String text) {
+        return text.length() > MAX_UNRESERVED_TEXT_LENGTH ? HeapEstimates.estimatePlanBytes(text) : 0;
+    }
+
+    /** Reserves the memory to parse and plan text until {@link #releaseText}, or throws 53200. */
+    void reserveText(String text) {
+        textReservation.resize(estimateLongText(text));
+    }
+
+    void releaseText() {
+        textReservation.resize(0);
+    }
+
+    /** Accounts for a named statement, or throws 54000. */
+    void retainStatement(String name, PreparedStatement statement) {
+        long byteCount = estimateSharedBytes(statement);
+        checkLimit("prepared statements", planBytes + byteCount + statementBytes + estimateOwnBytes(name, statement));
+        statementBytes += estimateOwnBytes(name, statement);
+        if (statement.sql() != null) {
+            planBytes += byteCount;
+            registry.retainPlan(activity, statement.sql(), byteCount);
+        }
+    }
+
+    void releaseStatement(String name, PreparedStatement statement) {
+        statementBytes -= estimateOwnBytes(name, statement);
+        if (statement.sql() != null) {
+            long byteCount = estimateSharedBytes(statement);
+            planBytes -= byteCount;
+            registry.releasePlan(activity, statement.sql(), byteCount);
+        }
+    }
+
+    void checkLimit(String kind, long byteCount) {
+        if (byteCount > registry.getSessionLimitBytes()) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the session's %s exceed limitBytes=%d; close the unused ones"
+                            .formatted(kind, registry.getSessionLimitBytes()));
+        }
+    }
+
+    /** Reports that the session holds byteCount besides its named statements. */
+    void reportBytes(long byteCount) {
+        long roundedBytes = (byteCount + statementBytes) / STEP_BYTES * STEP_BYTES;
+        if (roundedBytes != reportedBytes) {
+            registry.addBytes(activity, roundedBytes - reportedBytes);
+            reportedBytes = roundedBytes;
+        }
+    }
+
+    private static long estimateSharedBytes(PreparedStatement statement) {
+        return statement.sql() == null
+                ? 0
+                : HeapEstimates.estimatePlanBytes(statement.sql().getText())
+                        + 16L * statement.parameterTypes().size();
+    }
+
+    private static long estimateOwnBytes(String name, PreparedStatement statement) {
+        return NAMED_OBJECT_BYTES
+                + name.length()
+                + (statement.command() == null
+                        ? 0
+                        : HeapEstimates.estimatePlanBytes(statement.text())
+                                + 16L * statement.parameterTypes().size());
+    }
+}

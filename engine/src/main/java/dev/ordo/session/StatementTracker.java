@@ -1,0 +1,120 @@
+package dev.ordo.session;
+
+import dev.ordo.session.settings.SessionSettings;
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.transaction.activity.SessionActivity;
+import dev.ordo.transaction.activity.StatementStatistics;
+import dev.ordo.transaction.activity.StatementTexts;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reports one session's statements to {@code pg_stat_activity}, {@code pg_stat_statements} and the slow statement log. */
+final class StatementTracker {
+    /** A transaction's outcome is counted for this many of its distinct statements. */
+    private static final int MAX_TRANSACTION_ENTRY_COUNT = 64;
+
+    private final SessionActivity activity;
+    private final SessionSettings settings;
+    private final StatementStatistics statistics;
+    private final SlowStatementLog slowLog;
+    private final List<StatementStatistics.Entry> transactionEntries = new ArrayList<>();
+
+    /** The transaction's last statement unless it is logged. An implicit commit counts toward its duration. */
+    private @Nullable String unloggedText;
+
+    private long commitStartNanos;
+
+    StatementTracker(
+            SessionActivity activity,
+            SessionSettings settings,
+            StatementStatistics statistics,
+            SlowStatementLog slowLog) {
+        this.activity = activity;
+        this.settings = settings;
+        this.statistics = statistics;
+        this.slowLog = slowLog;
+    }
+
+    StatementStatistics.Entry getEntry(PreparedSql sql) {
+        return statistics.getEntry(activity.identity.userOid(), sql);
+    }
+
+    void beginStatement(PreparedStatement statement) {
+        long nowNanos = System.nanoTime();
+        activity.query = statement.sql() != null && StatementTexts.mayHoldPassword(statement.sql())
+                ? StatementTexts.normalize(statement.text())
+                : StatementTexts.truncate(statement.text());
+        activity.queryStartNanos = nowNanos;
+        activity.stateChangeNanos = nowNanos;
+        if (activity.transactionStartNanos == 0) {
+            activity.transactionStartNanos = nowNanos;
+        }
+        unloggedText = null;
+    }
+
+    void endStatement(PreparedStatement statement, long rowCount, boolean hasFailed) {
+        long durationNanos = recordEnd(statement.text());
+        if (statement.statistics() == null) {
+            return;
+        }
+        StatementStatistics.Entry entry = statistics.refreshEntry(statement.statistics());
+        entry.callCount.increment();
+        entry.rowCount.add(rowCount);
+        entry.executionNanos.add(durationNanos);
+        entry.maxExecutionNanos.accumulate(durationNanos);
+        if (hasFailed) {
+            entry.errorCount.increment();
+        }
+        if (transactionEntries.size() < MAX_TRANSACTION_ENTRY_COUNT && !transactionEntries.contains(entry)) {
+            transactionEntries.add(entry);
+        }
+    }
+
+    /** Starts the commit of a transaction that has written. */
+    void beginCommit() {
+        commitStartNanos = System.nanoTime();
+    }
+
+    /** Does nothing without {@link #beginCommit}. */
+    void endCommit(boolean isReplayed) {
+        if (commitStartNanos == 0) {
+            return;
+        }
+        recordEnd(unloggedText);
+        long durationNanos = activity.stateChangeNanos - commitStartNanos;
+        for (StatementStatistics.Entry entry : transactionEntries) {
+            entry.commitNanos.add(durationNanos);
+            if (isReplayed) {
+                entry.replayCount.increment();
+            }
+        }
+    }
+
+    void countError(SqlException error) {
+        if (error.state() == SqlState.SERIALIZATION_FAILURE) {
+            transactionEntries.forEach(entry -> entry.abortCount.increment());
+        }
+    }
+
+    void endTransaction() {
+        activity.transactionStartNanos = 0;
+        commitStartNanos = 0;
+        unloggedText = null;
+        transactionEntries.clear();
+    }
+
+    /** Returns the time since the last statement began, and logs text if that is long. */
+    private long recordEnd(@Nullable String text) {
+        activity.stateChangeNanos = System.nanoTime();
+        long durationNanos = activity.stateChangeNanos - activity.queryStartNanos;
+        unloggedText = text;
+        if (text != null && durationNanos >= settings.getValues().getSlowStatementNanos()) {
+            slowLog.logStatement(activity.identity, text, durationNanos);
+            unloggedText = null;
+        }
+        return durationNanos;
+    }
+}
