@@ -28,7 +28,7 @@ final class BaseCursor implements AutoCloseable {
     private byte @Nullable [] key;
 
     private @Nullable VersionedValue row;
-    private @Nullable RocksCursor rocksCursor;
+    private @Nullable TreeCursor treeCursor;
     private boolean isExhausted;
 
     /** Creates a cursor for a reader at {@code seqno}. The range is not empty. */
@@ -43,7 +43,7 @@ final class BaseCursor implements AutoCloseable {
 
     /** Advances, and returns the next row's key, or null at the end. */
     byte @Nullable [] readNextKey() {
-        while (rocksCursor == null && !isExhausted) {
+        while (treeCursor == null && !isExhausted) {
             Page current = page;
             if (current == null) {
                 enterPage();
@@ -55,12 +55,12 @@ final class BaseCursor implements AutoCloseable {
                 resumeAfterLastRow();
             }
         }
-        return rocksCursor != null && rocksCursor.next() ? rocksCursor.getKey() : null;
+        return treeCursor != null && treeCursor.next() ? treeCursor.getKey() : null;
     }
 
     /** Returns the current row. */
     VersionedValue getRow() {
-        return rocksCursor == null ? Objects.requireNonNull(row) : rocksCursor.getRow();
+        return treeCursor == null ? Objects.requireNonNull(row) : treeCursor.getRow();
     }
 
     private boolean readRow(Page current) {
@@ -99,7 +99,7 @@ final class BaseCursor implements AutoCloseable {
             }
             Thread.onSpinWait();
         }
-        rocksCursor = new RocksCursor(base, from, to, reverse, mode, end != null);
+        treeCursor = base.scanTree(from, to, reverse, mode, end != null);
     }
 
     private void leavePage(Page current) {
@@ -127,8 +127,8 @@ final class BaseCursor implements AutoCloseable {
 
     @Override
     public void close() {
-        if (rocksCursor != null) {
-            rocksCursor.close();
+        if (treeCursor != null) {
+            treeCursor.close();
         }
     }
 }

@@ -1,50 +1,36 @@
 package dev.ordo.storage;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
-import org.rocksdb.ReadTier;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /** The state in RocksDB at one seqno, read through the caches. It lies under the overlay's generations. */
 final class BaseSnapshot {
-    private static final int POOL_SLOTS_PER_MODE = 64;
-    /** Skipping more deleted or outdated rows in one step would hold up an event loop like a disk read. */
-    private static final int MAX_NON_BLOCKING_SKIP_COUNT = 1000;
-
     /** What all base snapshots of a store share. */
     record Context(
             RocksDatabase database,
+            LsmTree tree,
             RangeCache rangeCache,
             RowCache rowCache,
             LongAdder getCount,
             LongAdder wouldBlockCount) {
-        Context(RocksDatabase database, RowCache rowCache) {
-            this(database, new RangeCache(), rowCache, new LongAdder(), new LongAdder());
+        Context(RocksDatabase database, LsmTree tree, RowCache rowCache) {
+            this(database, tree, new RangeCache(), rowCache, new LongAdder(), new LongAdder());
         }
     }
 
     final long seqno;
     private final Context context;
+    /** Makes compactions keep the entries that a reader at {@code sequenceNumber} sees. */
     private final org.rocksdb.Snapshot snapshot;
-    private final ReadOptions blockingOptions;
-    private final ReadOptions nonBlockingOptions;
-    /** Idle iterators, by read mode and thread. */
-    private final AtomicReferenceArray<@Nullable RocksIteratorHandle> pool =
-            new AtomicReferenceArray<>(2 * POOL_SLOTS_PER_MODE);
+
+    private final long sequenceNumber;
 
     /** Captures RocksDB's current state, which is the state at {@code seqno}. */
     BaseSnapshot(Context context, long seqno) {
         this.context = context;
         this.seqno = seqno;
         this.snapshot = context.database().db.getSnapshot();
-        this.blockingOptions = new ReadOptions().setSnapshot(snapshot);
-        this.nonBlockingOptions = new ReadOptions()
-                .setSnapshot(snapshot)
-                .setReadTier(ReadTier.BLOCK_CACHE_TIER)
-                .setMaxSkippableInternalKeys(MAX_NON_BLOCKING_SKIP_COUNT);
+        this.sequenceNumber = snapshot.getSequenceNumber();
     }
 
     /**
@@ -65,13 +51,13 @@ final class BaseSnapshot {
             return cached.row();
         }
         context.getCount().increment();
-        byte[] encoded;
+        VersionedValue row;
         try {
-            encoded = context.database().db.get(getOptions(mode), key);
-        } catch (RocksDBException e) {
-            throw translateFailure(e);
+            row = context.tree().get(key, sequenceNumber, mode);
+        } catch (WouldBlockException e) {
+            context.wouldBlockCount().increment();
+            throw e;
         }
-        VersionedValue row = encoded == null ? null : RowFormat.decode(encoded, encoded.length);
         if (alwaysCache || rowCache.recordMiss(hash)) {
             rowCache.put(key, hash, row, seqno);
         }
@@ -86,55 +72,13 @@ final class BaseSnapshot {
         return context.rangeCache();
     }
 
-    /** Returns an iterator that accepts the upper bound {@code to}, which is null or not empty. */
-    RocksIteratorHandle acquireIterator(byte @Nullable [] to, ReadMode mode, boolean fillsCache) {
-        int boundCapacity = to == null ? 0 : Math.max(to.length, RocksIteratorHandle.POOLED_BOUND_BYTES);
-        RocksIteratorHandle pooled = RocksIteratorHandle.isPoolable(boundCapacity, fillsCache)
-                ? pool.getAndSet(getPoolSlot(mode), null)
-                : null;
-        return pooled != null
-                ? pooled
-                : new RocksIteratorHandle(context.database().db, getOptions(mode), boundCapacity, fillsCache);
-    }
-
-    void releaseIterator(RocksIteratorHandle iterator, ReadMode mode) {
-        if (!iterator.isPoolable() || !pool.compareAndSet(getPoolSlot(mode), null, iterator)) {
-            iterator.close();
-        }
-    }
-
-    /** Closes the pooled iterators, which pin RocksDB's write buffers and files. */
-    void closeIdleIterators() {
-        for (int slot = 0; slot < pool.length(); slot++) {
-            RocksIteratorHandle iterator = pool.get(slot) == null ? null : pool.getAndSet(slot, null);
-            if (iterator != null) {
-                iterator.close();
-            }
-        }
-    }
-
-    RuntimeException translateFailure(RocksDBException failure) {
-        if (failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete) {
-            context.wouldBlockCount().increment();
-            return WouldBlockException.INSTANCE;
-        }
-        return context.database().createFailure("read from", failure);
+    /** Opens a cursor that bypasses the range cache. */
+    TreeCursor scanTree(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode, boolean fillsCache) {
+        return new TreeCursor(context, new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache));
     }
 
     /** Frees the native resources. No reader may use this snapshot any longer. */
     void release() {
-        closeIdleIterators();
-        blockingOptions.close();
-        nonBlockingOptions.close();
         context.database().db.releaseSnapshot(snapshot);
-    }
-
-    private ReadOptions getOptions(ReadMode mode) {
-        return mode == ReadMode.BLOCKING ? blockingOptions : nonBlockingOptions;
-    }
-
-    private static int getPoolSlot(ReadMode mode) {
-        int threadSlot = (int) Thread.currentThread().threadId() & (POOL_SLOTS_PER_MODE - 1);
-        return mode == ReadMode.BLOCKING ? threadSlot : POOL_SLOTS_PER_MODE + threadSlot;
     }
 }

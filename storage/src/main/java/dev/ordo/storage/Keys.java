@@ -1,5 +1,7 @@
 package dev.ordo.storage;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Comparison and hashing of keys. */
 final class Keys {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong STORED_WORD =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private Keys() {}
@@ -36,6 +40,23 @@ final class Keys {
                 : Long.compareUnsigned(secondWord, otherSecondWord);
     }
 
+    /** Compares the key at {@code offset} in {@code memory}, which extends 7 bytes beyond it, with {@code key}. */
+    static int compareStored(MemorySegment memory, long offset, int length, byte[] key, int equalLength) {
+        for (int index = equalLength; index < length; index += Long.BYTES) {
+            int order = Long.compareUnsigned(readWord(memory, offset + index, length - index), readWord(key, index));
+            if (order != 0) {
+                return order;
+            }
+        }
+        return length - key.length;
+    }
+
+    /** As {@link #readWord(byte[], int)}, for a stored key of which {@code length} bytes remain at {@code offset}. */
+    static long readWord(MemorySegment memory, long offset, int length) {
+        long word = memory.get(STORED_WORD, offset);
+        return length >= Long.BYTES ? word : word & ~(-1L >>> (length * Byte.SIZE));
+    }
+
     /** Returns a hash whose 64 bits are all usable. */
     static long computeHash(byte[] key) {
         long hash = key.length;
@@ -45,7 +66,7 @@ final class Keys {
         return mix(hash);
     }
 
-    private static long mix(long value) {
+    static long mix(long value) {
         return (value * MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, MULTIPLIER);
     }
 

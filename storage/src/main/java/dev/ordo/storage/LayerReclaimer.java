@@ -54,11 +54,7 @@ final class LayerReclaimer {
         Set<BaseSnapshot> referencedBases = new HashSet<>();
         retired.forEach(layers -> referencedBases.add(layers.base));
         bases.removeIf(base -> {
-            if (base.seqno >= minBaseSeqno) {
-                return false;
-            }
-            if (referencedBases.contains(base)) {
-                base.closeIdleIterators();
+            if (base.seqno >= minBaseSeqno || referencedBases.contains(base)) {
                 return false;
             }
             base.release();

@@ -30,7 +30,6 @@ final class Page implements PageDirectory.Entry {
     /** The result of {@link #beginRead()} while the page is being changed, and after it was retired. */
     static final long LOCKED = -1;
 
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final ValueLayout.OfInt HEADER = ValueLayout.JAVA_INT_UNALIGNED;
     private static final ValueLayout.OfLong SEQNO = JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int SLOT_BYTES = Long.BYTES;
@@ -271,17 +270,7 @@ final class Page implements PageDirectory.Entry {
 
     private int compareKey(long address, byte[] key) {
         int header = memory.get(HEADER, address);
-        long keyAddress = getKeyAddress(address, header);
-        int length = getKeyLength(header);
-        for (int offset = prefixLength; offset < length; offset += Long.BYTES) {
-            int excessBits = Math.max(0, offset + Long.BYTES - length) * Byte.SIZE;
-            long word = memory.get(BIG_ENDIAN_LONG, keyAddress + offset) & (-1L << excessBits);
-            int order = Long.compareUnsigned(word, Keys.readWord(key, offset));
-            if (order != 0) {
-                return order;
-            }
-        }
-        return length - key.length;
+        return Keys.compareStored(memory, getKeyAddress(address, header), getKeyLength(header), key, prefixLength);
     }
 
     private byte[] readBytes(long address, int length) {

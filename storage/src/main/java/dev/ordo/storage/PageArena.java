@@ -1,6 +1,5 @@
 package dev.ordo.storage;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ final class PageArena implements AutoCloseable {
      */
     private static final int SPARE_FRAME_COUNT = 64;
 
-    private final Arena arena = Arena.ofShared();
     private final MemorySegment memory;
     /** The page in each frame, or null if the frame is free. */
     private final List<@Nullable Page> frames = new ArrayList<>();
@@ -29,7 +27,7 @@ final class PageArena implements AutoCloseable {
     private int clockHand;
 
     PageArena(long maxPageCount) {
-        memory = HugePages.allocate((maxPageCount + SPARE_FRAME_COUNT) * Page.SIZE_BYTES, arena);
+        memory = NativeMemory.allocateHugePages((maxPageCount + SPARE_FRAME_COUNT) * Page.SIZE_BYTES);
     }
 
     /** Returns an empty page for {@code [from, to)}. */
@@ -74,6 +72,6 @@ final class PageArena implements AutoCloseable {
 
     @Override
     public void close() {
-        arena.close();
+        NativeFunctions.freeMemory(memory);
     }
 }

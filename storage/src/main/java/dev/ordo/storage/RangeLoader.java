@@ -141,7 +141,7 @@ final class RangeLoader {
     private LoadedRows readRows(BaseSnapshot base, byte[] from, byte @Nullable [] to, boolean reverse) {
         List<Page.Row> rows = new ArrayList<>();
         int remainingBytes = RangeCacheUpdater.PLANNED_BYTES * (mayReadAhead() ? READAHEAD_PAGE_COUNT : 1);
-        try (RocksCursor cursor = new RocksCursor(base, from, to, reverse, ReadMode.BLOCKING, false)) {
+        try (TreeCursor cursor = base.scanTree(from, to, reverse, ReadMode.BLOCKING, false)) {
             while (cursor.next()) {
                 Page.Row row = new Page.Row(cursor.getKey(), cursor.getRow());
                 if (!row.isCacheable() || (remainingBytes -= row.getSizeBytes()) < 0) {

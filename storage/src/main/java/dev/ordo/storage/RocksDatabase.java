@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -15,6 +16,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -51,8 +53,7 @@ final class RocksDatabase implements AutoCloseable {
 
     RocksDatabase(Path directory, StoreOptions options, Access access) {
         this.directory = directory;
-        DBOptions databaseOptions =
-                resources.createDatabaseOptions().setMaxOpenFiles(access == Access.READ_WRITE ? -1 : 64);
+        DBOptions databaseOptions = resources.createDatabaseOptions();
         this.writeOptions =
                 resources.register(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
         this.persistedReadOptions = resources.register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
@@ -106,8 +107,12 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** Writes the final state of each row of the sealed {@code generation}, and its seqno, atomically. */
-    void write(Generation generation) {
+    /**
+     * Writes the final state of each row of the sealed {@code generation}, and its seqno, atomically.
+     *
+     * @return the last sequence number of the write
+     */
+    long write(Generation generation) {
         try (WriteBatch batch = new WriteBatch()) {
             for (RangeDeletion deletion : generation.getRangeDeletions()) {
                 batch.deleteRange(deletion.from(), deletion.to());
@@ -123,6 +128,7 @@ final class RocksDatabase implements AutoCloseable {
             batch.put(getMetadataFamily(), SEQNO_KEY, Longs.toByteArray(generation.getLastSeqno()));
             LastWrite.addToBatch(db, getMetadataFamily(), batch, generation.getLastSeqno());
             db.write(writeOptions, batch);
+            return db.getLatestSequenceNumber();
         } catch (RocksDBException e) {
             throw createFailure("write to", e);
         }
@@ -246,6 +252,22 @@ final class RocksDatabase implements AutoCloseable {
     /** Maps {@code [start, full]} to {@code [0, 1]}, clamping values outside. */
     static double interpolate(long value, long start, long full) {
         return Math.clamp((double) (value - start) / (double) (full - start), 0, 1);
+    }
+
+    long getWriteBufferBytes() {
+        return writeBufferBytes;
+    }
+
+    /** Returns the live files of the rows, by level. Level 0 is newest first, and each other level is in key order. */
+    List<LiveFileMetaData> listTableFiles() {
+        return db.getLiveFilesMetaData().stream()
+                .filter(file -> Arrays.equals(file.columnFamilyName(), RocksDB.DEFAULT_COLUMN_FAMILY))
+                .toList();
+    }
+
+    /** Returns a number that changes after each flush and compaction. */
+    long readFileSetNumber() {
+        return readProperty("rocksdb.current-super-version-number");
     }
 
     long readTableFileBytes() {

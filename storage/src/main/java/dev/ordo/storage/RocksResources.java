@@ -15,10 +15,12 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.VectorMemTableConfig;
 
 /** Creates RocksDB's options, and owns native objects: it closes them in the reverse order of their registration. */
 final class RocksResources implements AutoCloseable {
     private static final long MIB = 1 << 20;
+    static final int LAST_LEVEL = 6;
     // The write pressure rises from 0 to 1 between these values, and RocksDB's own stalls begin only above them.
     static final int PRESSURE_START_LEVEL0_FILES = 12;
     static final int PRESSURE_FULL_LEVEL0_FILES = 28;
@@ -35,6 +37,8 @@ final class RocksResources implements AutoCloseable {
             CompressionType.LZ4_COMPRESSION,
             CompressionType.ZSTD_COMPRESSION);
 
+    private static boolean isLibraryLoaded;
+
     static {
         loadLibrary();
     }
@@ -42,7 +46,10 @@ final class RocksResources implements AutoCloseable {
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
 
     /** RocksDB deletes its unpacked library only at a clean exit, so each crash would leave a copy behind. */
-    private static void loadLibrary() {
+    static synchronized void loadLibrary() {
+        if (isLibraryLoaded) {
+            return;
+        }
         try {
             Path directory = Files.createTempDirectory("ordo-rocksdb");
             try {
@@ -54,6 +61,7 @@ final class RocksResources implements AutoCloseable {
             throw new StorageException("cannot unpack the RocksDB library into java.io.tmpdir", e);
         }
         RocksDB.loadLibrary();
+        isLibraryLoaded = true;
     }
 
     <T extends AbstractNativeReference> T register(T resource) {
@@ -68,6 +76,8 @@ final class RocksResources implements AutoCloseable {
                 .setAtomicFlush(true)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(4)
+                .setMaxOpenFiles(32)
+                .setTableCacheNumshardbits(0)
                 .setBytesPerSync(MIB)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setMaxLogFileSize(8 * MIB)
@@ -79,22 +89,24 @@ final class RocksResources implements AutoCloseable {
     }
 
     private ColumnFamilyOptions createRowOptions(StoreOptions options, Properties properties) {
-        // Each compaction of level 0 rewrites most of the next level, so large buffers divide that work.
-        long writeBufferBytes = Math.clamp(options.blockCacheBytes() / 16, 64 * MIB, 256 * MIB);
-        // The Java API has no setters for these two cache policies, so they are given as text. Flushed files, which
-        // every scan outside the range cache consults, enter the block cache at once, and deleted files leave it.
-        properties.setProperty("uncache_aggressiveness", "1000");
+        long writeBufferBytes = options.writeBufferBytes();
+        // LsmTree reads the files, so their format is stated here and not left to RocksDB's defaults. RocksDB itself
+        // reads only for compactions, and a small cache bounds the indexes and filters that it holds.
         properties.setProperty(
                 "block_based_table_factory",
-                "{block_cache=" + options.blockCacheBytes() + ";prepopulate_block_cache=kFlushOnly;"
-                        + "block_size=4096;filter_policy=bloomfilter:10;data_block_index_type=kDataBlockBinaryAndHash}");
+                "{format_version=" + BlockFile.FORMAT_VERSION
+                        + ";checksum=kXXH3;block_size=4096;filter_policy=bloomfilter:10;"
+                        + "index_type=kBinarySearch;index_block_restart_interval=1;"
+                        + "block_cache=8M;cache_index_and_filter_blocks=true}");
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxBytesForLevelBase(BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes)
+                .setTargetFileSizeBase(Math.min(64 * MIB, writeBufferBytes))
                 .setMaxWriteBufferNumber(4)
-                .setMemtablePrefixBloomSizeRatio(0.02)
-                .setMemtableWholeKeyFiltering(true)
+                .setNumLevels(LAST_LEVEL + 1)
+                // Nothing reads RocksDB's write buffers, so they are sorted only when they are flushed.
+                .setMemTableConfig(new VectorMemTableConfig())
                 .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
                 .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
     }

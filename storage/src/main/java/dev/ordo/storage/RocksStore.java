@@ -31,7 +31,14 @@ public final class RocksStore implements Store {
         long seqno = database.readFlushedSeqno();
         RecentWrites recentWrites =
                 new RecentWrites(Math.clamp(options.rowCacheBytes() / CACHE_BYTES_PER_WRITE_BUCKET, 1, 1 << 24), seqno);
-        this.context = new BaseSnapshot.Context(database, new RowCache(options.rowCacheBytes(), recentWrites));
+        LsmTree tree;
+        try {
+            tree = new LsmTree(database, options.blockCacheBytes());
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+        this.context = new BaseSnapshot.Context(database, tree, new RowCache(options.rowCacheBytes(), recentWrites));
         LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes());
         this.writeBehind = new WriteBehind(context, options, reclaimer, seqno);
         this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
@@ -140,6 +147,7 @@ public final class RocksStore implements Store {
                     context.rowCache().getSizeBytes(),
                     database.readTableFileBytes(),
                     writeBehind.getRangeCacheBytes()
+                            + context.tree().getMemoryBytes()
                             + database.readProperty("rocksdb.block-cache-usage")
                             + database.readProperty("rocksdb.size-all-mem-tables")
                             + database.readProperty("rocksdb.estimate-table-readers-mem"),

@@ -16,14 +16,14 @@ final class RowFormat {
         return encoded;
     }
 
-    static VersionedValue decode(byte[] encoded, int length) {
+    static VersionedValue decode(byte[] encoded, int startOffset, int endOffset) {
         long seqno = 0;
-        int offset = 0;
+        int offset = startOffset;
         byte next;
         do {
             next = encoded[offset];
-            seqno |= (next & 0x7FL) << (7 * offset++);
+            seqno |= (next & 0x7FL) << (7 * (offset++ - startOffset));
         } while (next < 0);
-        return new VersionedValue(Arrays.copyOfRange(encoded, offset, length), seqno);
+        return new VersionedValue(Arrays.copyOfRange(encoded, offset, endOffset), seqno);
     }
 }

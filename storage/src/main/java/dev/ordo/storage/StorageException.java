@@ -1,6 +1,7 @@
 package dev.ordo.storage;
 
 import com.google.common.base.Throwables;
+import java.nio.file.Path;
 import java.util.function.Predicate;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -13,6 +14,12 @@ public final class StorageException extends RuntimeException {
 
     public StorageException(String message, Throwable cause) {
         super(message + ": " + cause.getMessage(), cause);
+    }
+
+    static StorageException createCorruption(Path file, String problem) {
+        return new StorageException(
+                "file=%s is damaged".formatted(file),
+                new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, null)));
     }
 
     /** Returns whether the stored data is damaged, so that opening the same files again cannot help. */

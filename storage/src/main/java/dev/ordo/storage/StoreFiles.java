@@ -24,10 +24,12 @@ public final class StoreFiles {
 
     /** Returns the result of {@code query} on the state in {@code directory}. */
     public static <T> T readStore(Path directory, Function<StoreReader, T> query) {
-        try (RocksDatabase database = new RocksDatabase(directory, OFFLINE_OPTIONS, RocksDatabase.Access.READ_ONLY)) {
+        try (RocksDatabase database = new RocksDatabase(directory, OFFLINE_OPTIONS, RocksDatabase.Access.READ_ONLY);
+                LsmTree tree = new LsmTree(database, 0)) {
             long seqno = database.readFlushedSeqno();
             RecentWrites noWrites = new RecentWrites(1, seqno);
-            BaseSnapshot base = new BaseSnapshot(new BaseSnapshot.Context(database, new RowCache(0, noWrites)), seqno);
+            BaseSnapshot base =
+                    new BaseSnapshot(new BaseSnapshot.Context(database, tree, new RowCache(0, noWrites)), seqno);
             try {
                 return query.apply(new LayeredSnapshot(new Layers(new Generation[0], base), seqno));
             } finally {

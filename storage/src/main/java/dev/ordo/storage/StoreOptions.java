@@ -10,6 +10,8 @@ import java.time.Duration;
  * @param rowCacheBytes the heap cache of single rows
  * @param overlayBytes the heap for rows not yet in RocksDB. The write pressure reaches 1 at this size, and the writer
  *     blocks at twice this size. Old snapshots may pin as much again before they expire
+ * @param writeBufferBytes the native memory of the rows of one flush, which RocksDB and the readers each hold. Each
+ *     compaction of level 0 rewrites most of the next level, so large buffers divide that work
  * @param backgroundBytesPerSecond the limit on flush and compaction writes, which keeps log fsyncs fast. Without a
  *     backlog, a fifth of it applies
  * @param generationInterval how long the overlay collects rows for one RocksDB write
@@ -20,6 +22,7 @@ public record StoreOptions(
         long rangeCacheBytes,
         long rowCacheBytes,
         long overlayBytes,
+        long writeBufferBytes,
         long backgroundBytesPerSecond,
         Duration generationInterval,
         Duration flushInterval) {
@@ -29,10 +32,11 @@ public record StoreOptions(
     public static StoreOptions createDefault(long cacheBytes) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new StoreOptions(
-                cacheBytes / 2,
-                cacheBytes / 2,
+                cacheBytes / 8,
+                cacheBytes / 8 * 5,
                 Math.min(heapBytes / 16, 128 * MIB),
                 Math.min(heapBytes / 8, 512 * MIB),
+                Math.clamp(cacheBytes / 16, 48 * MIB, 256 * MIB),
                 200 * MIB,
                 Duration.ofMillis(100),
                 Duration.ofSeconds(30));
@@ -40,15 +44,17 @@ public record StoreOptions(
 
     /**
      * Returns these options for a store of {@code tableFileBytes}. If the range cache can hold only a small part of it,
-     * most of that memory goes to the block cache, which is denser and which every read fills.
+     * most of that memory is left to the page cache, which holds rows compressed.
      */
     StoreOptions adaptToStoreSize(long tableFileBytes) {
-        long movedBytes = tableFileBytes > rangeCacheBytes ? rangeCacheBytes / 4 * 3 : 0;
         return new StoreOptions(
-                blockCacheBytes + movedBytes,
-                rangeCacheBytes - movedBytes,
+                blockCacheBytes,
+                tableFileBytes > rangeCacheBytes
+                        ? Math.max(rangeCacheBytes / 16, Math.min(rangeCacheBytes / 4, 32 * MIB))
+                        : rangeCacheBytes,
                 rowCacheBytes,
                 overlayBytes,
+                writeBufferBytes,
                 backgroundBytesPerSecond,
                 generationInterval,
                 flushInterval);

@@ -150,6 +150,7 @@ final class WriteBehind implements Runnable {
             LockSupport.parkNanos(CLOSING_POLL_NANOS);
         }
         rangeCacheUpdater.close();
+        context.tree().close();
         context.database().close();
     }
 
@@ -168,6 +169,7 @@ final class WriteBehind implements Runnable {
             }
             diskFullMessage = e.getMessage();
             reclaimer.reclaim();
+            context.tree().maintain();
         }
     }
 
@@ -193,7 +195,10 @@ final class WriteBehind implements Runnable {
     private void writeGeneration(Generation generation) {
         CompletableFuture<Void> cacheUpdate = CompletableFuture.runAsync(() -> updateCaches(generation), cacheExecutor);
         try {
-            context.database().write(generation);
+            if (!context.tree().hasRoomFor(generation)) {
+                startFlush();
+            }
+            context.tree().write(generation);
         } finally {
             cacheUpdate.join();
         }
@@ -215,6 +220,7 @@ final class WriteBehind implements Runnable {
 
     private void maintain() {
         reclaimer.reclaim();
+        context.tree().maintain();
         RocksDatabase database = context.database();
         database.adjustPacing();
         compactionPressure = database.readCompactionPressure();
@@ -225,8 +231,12 @@ final class WriteBehind implements Runnable {
             lastFlushNanos = nowNanos;
         } else if (seqno < latestBase.seqno
                 && nowNanos - lastFlushNanos > (long) (options.flushInterval().toNanos() * database.getFlushScale())) {
-            database.startFlush();
-            lastFlushNanos = nowNanos;
+            startFlush();
         }
+    }
+
+    private void startFlush() {
+        context.tree().startFlush();
+        lastFlushNanos = System.nanoTime();
     }
 }

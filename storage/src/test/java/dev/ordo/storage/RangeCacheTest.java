@@ -38,6 +38,7 @@ class RangeCacheTest {
                         pageCount * Page.SIZE_BYTES,
                         0,
                         256 << 20,
+                        64 << 20,
                         1 << 30,
                         Duration.ZERO,
                         Duration.ofHours(1)));

@@ -37,7 +37,14 @@ class RocksStoreTest {
         return RocksStore.open(
                 directory.resolve(name),
                 new StoreOptions(
-                        8 << 20, rangeCacheBytes, 16 << 10, 1 << 20, 1 << 30, generationInterval, flushInterval));
+                        8 << 20,
+                        rangeCacheBytes,
+                        16 << 10,
+                        1 << 20,
+                        16 << 20,
+                        1 << 30,
+                        generationInterval,
+                        flushInterval));
     }
 
     private static void writeEntry(Store store, long seqno, byte[] value) {
@@ -66,11 +73,12 @@ class RocksStoreTest {
     }
 
     @Test
-    void refusesNonBlockingDiskReadsUntilPrefetched() {
+    void refusesNonBlockingReadsOfLargeBlocksButNotOfPrefetchedRows() {
         byte[] key = Longs.toByteArray(1);
-        try (RocksStore store = openStore("store", Duration.ZERO)) {
+        try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1), 0)) {
             writeEntry(store, 1, new byte[] {42});
-            store.advanceDurableLogSeqno(1);
+            writeEntry(store, 2, new byte[300 << 10]);
+            store.advanceDurableLogSeqno(2);
         }
         try (RocksStore store = openStore("store", Duration.ZERO, Duration.ofHours(1), 0);
                 Snapshot snapshot = store.acquireSnapshot()) {

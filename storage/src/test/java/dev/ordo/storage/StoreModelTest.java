@@ -52,6 +52,7 @@ class StoreModelTest {
                 seed % 4 * 3 * Page.SIZE_BYTES,
                 seed % 2 == 0 ? 4096 : 1 << 20,
                 64 << 20,
+                seed % 2 == 0 ? 64 << 10 : 1 << 20,
                 1 << 30,
                 Duration.ofMillis(seed % 3 * 2),
                 Duration.ofMillis(50));

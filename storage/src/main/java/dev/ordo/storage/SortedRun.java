@@ -1,0 +1,30 @@
+package dev.ordo.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Entries in key order: a memtable, or table files with disjoint ranges. A key may have several entries. */
+sealed interface SortedRun permits Memtable, TableRun {
+    /** A row, or null for a deletion marker, and its RocksDB sequence number. */
+    record Entry(long sequenceNumber, @Nullable VersionedValue row) {}
+
+    /** Iterates in one direction. Forwards, a key's newest entry comes first. Entries may be too new for the reader. */
+    interface EntryCursor extends AutoCloseable {
+        /** Advances, and returns the entry's key. After null, which is the end, the cursor can only be closed. */
+        byte @Nullable [] readNextKey();
+
+        long readSequenceNumber();
+
+        @Nullable
+        VersionedValue readRow();
+
+        @Override
+        default void close() {}
+    }
+
+    /** Returns the newest entry of {@code key} up to {@code sequenceNumber}, inclusive. */
+    @Nullable
+    Entry findEntry(byte[] key, long filterHash, long sequenceNumber, ReadMode mode);
+
+    /** Opens a cursor at one end of the scan's range. It may continue beyond the other end. */
+    EntryCursor openCursor(TreeCursor.Scan scan);
+}
