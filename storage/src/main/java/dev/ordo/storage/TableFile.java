@@ -173,7 +173,7 @@ final class TableFile implements AutoCloseable {
     @Override
     public void close() {
         TableFilter loaded = filter;
- if (loaded != null) {
+        if (loaded != null) {
             loaded.close();
         }
         index.close();

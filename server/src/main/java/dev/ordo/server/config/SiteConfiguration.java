@@ -28,7 +28,8 @@ public final class SiteConfiguration {
     private static final String CLUSTER_ID_KEY = "cluster.id";
     private static final String SITE_ID_KEY = "site.id";
     private static final long MAX_AUTOMATIC_HEAP_BYTES = 16L << 30;
-    private static final long WORKING_HEAP_MEBIBYTES = 4096;
+    private static final long MIN_WORKING_HEAP_BYTES = 2L << 30;
+    private static final long MAX_WORKING_HEAP_BYTES = 4L << 30;
     private static final long INITIAL_HEAP_MEBIBYTES = 128;
 
     private final Path file;
@@ -248,10 +249,14 @@ public final class SiteConfiguration {
 
     /** Returns how much heap to allocate in advance: the working heap, or a quarter of it at a small site that shares its machine. */
     public long getPrefaultedHeapBytes() {
-        long maxBytes = WORKING_HEAP_MEBIBYTES << 20;
-        boolean isSmallShare =
-                getHeapBytes() < maxBytes && get(Setting.MEMORY_BUDGET).isPresent();
-        return isSmallShare ? getHeapBytes() / 4 : Math.min(maxBytes, getHeapBytes());
+        boolean isSmallShare = getHeapBytes() < MAX_WORKING_HEAP_BYTES
+                && get(Setting.MEMORY_BUDGET).isPresent();
+        return isSmallShare ? getHeapBytes() / 4 : getWorkingHeapBytes();
+    }
+
+    /** Returns the heap that stays resident, and that the page cache therefore lacks. */
+    private long getWorkingHeapBytes() {
+        return Math.min(getHeapBytes(), Math.clamp(getHeapBytes() / 4, MIN_WORKING_HEAP_BYTES, MAX_WORKING_HEAP_BYTES));
     }
 
     public long getBlockCacheBytes() {
@@ -271,7 +276,7 @@ public final class SiteConfiguration {
                 "-XX:+UseCompactObjectHeaders",
                 "-Xmx%dm".formatted(heapMebibytes),
                 "-Xms%dm".formatted(Math.min(INITIAL_HEAP_MEBIBYTES, heapMebibytes / 4)),
-                "-XX:SoftMaxHeapSize=%dm".formatted(Math.min(WORKING_HEAP_MEBIBYTES, heapMebibytes)),
+                "-XX:SoftMaxHeapSize=%dm".formatted(getWorkingHeapBytes() >> 20),
                 // Otherwise the working heap has a part for each NUMA node, and only the first is allocated in advance.
                 "-XX:-UseNUMA",
                 "-XX:-ZUncommit",
