@@ -1,6 +1,7 @@
 package dev.ordo.broadcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -23,6 +25,16 @@ class ModelCheckTest {
 
     @TempDir
     private Path directory;
+
+    @BeforeEach
+    void assumeProgramsInstalled() throws Exception {
+        assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v spin && command -v gcc")
+                                .start()
+                                .waitFor()
+                        == 0,
+                "spin or gcc is not installed");
+    }
 
     @ParameterizedTest(name = "{0} views, {1} entries, {2} lost disks")
     @CsvSource({"3, 3, 2", "4, 2, 1"})

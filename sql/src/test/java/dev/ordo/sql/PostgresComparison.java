@@ -12,7 +12,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -21,10 +23,24 @@ public final class PostgresComparison implements AutoCloseable {
     private final TestDatabase database = new TestDatabase();
     private final Connection connection;
     private final List<String> differences = new ArrayList<>();
+    private final UnaryOperator<String> reference;
+    private final List<String> answers = new ArrayList<>();
     private int successCount;
 
     public PostgresComparison() throws IOException, InterruptedException, SQLException {
         connection = PostgresServer.connectToNewDatabase();
+        reference = this::runOnPostgres;
+    }
+
+    /** Compares with the {@link #getAnswers} of an earlier run of the same statements, without a server. */
+    PostgresComparison(Iterator<String> recordedAnswers) {
+        connection = null;
+        reference = _ -> recordedAnswers.next();
+    }
+
+    /** Returns PostgreSQL's answer to each statement so far. */
+    List<String> getAnswers() {
+        return answers;
     }
 
     public TestDatabase getDatabase() {
@@ -42,8 +58,9 @@ public final class PostgresComparison implements AutoCloseable {
 
     /** Compares one statement. The order of the rows matters if the statement ends with an ORDER BY clause. */
     public void compare(String text) {
-        String expected = runOnPostgres(text);
-        String actual = runOnOrdo(text);
+        String expected = escapeLineBreaks(reference.apply(text));
+        answers.add(expected);
+        String actual = escapeLineBreaks(runOnOrdo(text));
         successCount += expected.startsWith("ERROR") ? 0 : 1;
         if (!expected.equals(actual)
                 && !(expected.startsWith("ERROR")
@@ -51,6 +68,10 @@ public final class PostgresComparison implements AutoCloseable {
             differences.add("%s\n  PostgreSQL: %s\n  Ordo:       %s\n"
                     .formatted(text, Ascii.truncate(expected, 600, "..."), Ascii.truncate(actual, 600, "...")));
         }
+    }
+
+    private static String escapeLineBreaks(String text) {
+        return text.replace("\n", "<LF>").replace("\r", "<CR>");
     }
 
     private String runOnOrdo(String text) {
@@ -131,6 +152,8 @@ public final class PostgresComparison implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        connection.close();
+        if (connection != null) {
+            connection.close();
+        }
     }
 }

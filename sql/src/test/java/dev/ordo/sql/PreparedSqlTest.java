@@ -37,7 +37,9 @@ class PreparedSqlTest {
 
     @AfterAll
     static void disconnect() throws SQLException {
-        postgres.close();
+        if (postgres != null) {
+            postgres.close();
+        }
     }
 
     @BeforeEach

@@ -5,10 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the scripts in {@code comparison/} with PostgreSQL. A line that is not indented starts a statement. */
+/**
+ * Compares the scripts in {@code comparison/} with PostgreSQL's recorded answers. A line that is not indented starts a
+ * statement. After a change to a script, {@code -Dordo.recordAnswers} records them again from an installed server.
+ */
 class ScriptedComparisonTest {
     @ParameterizedTest
     @ValueSource(
@@ -29,7 +36,16 @@ class ScriptedComparisonTest {
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =
                 Resources.toString(getClass().getResource("/comparison/" + name + ".sql"), StandardCharsets.UTF_8);
-        try (PostgresComparison comparison = new PostgresComparison()) {
+        Path answerFile = Path.of("src/test/resources/comparison", name + ".expected");
+        if (Boolean.getBoolean("ordo.recordAnswers")) {
+            Files.write(answerFile, compareScript(script, new PostgresComparison()));
+        }
+        compareScript(
+                script, new PostgresComparison(Files.readAllLines(answerFile).iterator()));
+    }
+
+    private static List<String> compareScript(String script, PostgresComparison comparison) throws SQLException {
+        try (comparison) {
             for (String statement :
                     Splitter.onPattern("\n(?=\\S)").trimResults().split(script)) {
                 if (!statement.startsWith("--")) {
@@ -38,6 +54,7 @@ class ScriptedComparisonTest {
             }
             assertThat(String.join("", comparison.getDifferences())).isEmpty();
             assertThat(comparison.getSuccessCount()).isGreaterThan(30);
+            return comparison.getAnswers();
         }
     }
 }

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 class CommandLineClientsTest extends SingleSiteFixture {
     @Test
     void psqlDescribesTablesAndCopiesFiles() throws Exception {
-        program.assumeInstalled("psql --version");
         runPsql("CREATE TABLE stations (id int PRIMARY KEY, name text NOT NULL UNIQUE)");
         Files.writeString(cluster.getDirectory().resolve("stations.csv"), "id,name\r\n1,Zürich\r\n2,\"Wien, Hbf\"\r\n");
         assertThat(runPsql("\\copy stations FROM stations.csv CSV HEADER")).isEqualTo("COPY 2");
@@ -25,7 +24,6 @@ class CommandLineClientsTest extends SingleSiteFixture {
 
     @Test
     void pgbenchRunsItsScriptsInEveryModeAndTheBalancesAgree() throws Exception {
-        program.assumeInstalled("pgbench --version");
         program.run("pgbench", "--initialize", "--quiet");
         runPgbenchInEveryMode("tpcb-like");
         assertThat(runPsql("""
@@ -55,7 +53,6 @@ class CommandLineClientsTest extends SingleSiteFixture {
 
     @Test
     void nodePostgresPassesItsChecks() throws Exception {
-        program.assumeInstalled("npm --version");
         program.run(
                 "npm", "install", "--prefix", ".", "--no-audit", "--ignore-scripts", "pg@8.23.1", "pg-cursor@2.22.1");
         assertThat(program.run("node", getResourcePath("node_postgres_test.js")))

@@ -43,7 +43,6 @@ class FailoverTest {
                 statement.execute("CREATE TABLE sales (id int); INSERT INTO sales VALUES (7)");
             }
             Program program = new Program(cluster.getDirectory(), Map.of("PGPASSWORD", TestCluster.PASSWORD));
-            program.assumeInstalled("psql --version");
             String url = "postgresql://ordo@" + hosts + "/ordo?target_session_attrs=read-write";
             assertThat(program.run(
                             "psql", "-X", "-At", url, "-c", "\\echo :PORT", "-c", "INSERT INTO sales VALUES (8)"))

@@ -31,7 +31,11 @@ record Program(Path directory, Map<String, String> environment) {
         return outcome.output();
     }
 
+    /** Runs a command. Skips the test if its program is not installed. */
     Outcome attempt(String... command) throws IOException, InterruptedException {
+        if (!command[0].equals("sh")) {
+            assumeInstalled("command -v " + command[0]);
+        }
         Path outputFile = Files.createTempFile(directory, "output", ".txt");
         var builder = new ProcessBuilder(command)
                 .directory(directory.toFile())

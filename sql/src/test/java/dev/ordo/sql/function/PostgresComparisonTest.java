@@ -104,6 +104,9 @@ class PostgresComparisonTest {
 
     @AfterEach
     void checkMismatches() throws SQLException {
+        if (connection == null) {
+            return; // The test was skipped.
+        }
         connection.close();
         System.out.println(
                 "compared " + comparedCount + ", unsupported " + gapCount + ", mismatches " + mismatches.size());
