@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.error.PostgresNames;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.ObjectName;
@@ -28,30 +29,7 @@ public final class Catalog {
     /** The name of the only database. */
     public static final String DATABASE_NAME = "ordo";
 
-    private static final Set<String> UNSUPPORTED_TYPE_NAMES = Set.of(
-            "timetz",
-            "money",
-            "bit",
-            "varbit",
-            "inet",
-            "cidr",
-            "macaddr",
-            "xml",
-            "point",
-            "line",
-            "box",
-            "polygon",
-            "circle",
-            "tsvector",
-            "tsquery",
-            "jsonpath",
-            "int4range",
-            "int8range",
-            "numrange",
-            "tsrange",
-            "tstzrange",
-            "daterange",
-            "refcursor");
+    
 
     private final CatalogVersion version;
     final ObjectIndex objects;
@@ -163,7 +141,8 @@ public final class Catalog {
     /** Returns the table, view or sequence called {@code name}, or throws 42P01. */
     public Relation getRelation(QualifiedName name, List<String> searchPath) {
         Relation relation = findRelation(name, searchPath);
-        if (relation == null) {
+        if (relation == null && PostgresNames.RELATIONS.contains("pg_catalog".equals(name.schema()) ? name.name() : name.toString())) { throw SqlException.unsupported("the system relation " + name).withPosition(name.position().toErrorPosition()); }
+if (relation == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
                     .withPosition(name.position().toErrorPosition());
         }
@@ -311,7 +290,7 @@ public final class Catalog {
         }
         QualifiedName name = typeName.name();
         SqlException error;
-        if (UNSUPPORTED_TYPE_NAMES.contains(name.name())) {
+        if (PostgresNames.TYPES.contains(name.name())) {
             error = SqlException.unsupported("the type " + name.name());
         } else if (findRelation(name, searchPath) != null) {
             error = SqlException.unsupported("the row type of \"" + name + "\" in this context");

@@ -65,7 +65,7 @@ public final class FunctionRegistry {
         overloads.addAll(userOverloads);
         return new OverloadResolver(argumentTypes)
                 .resolve(
-                        overloads,
+                        name, overloads,
                         false,
                         () -> argumentTypes.stream()
                                 .map(SqlType::displayName)
@@ -76,7 +76,7 @@ public final class FunctionRegistry {
     public ResolvedFunction resolveOperator(String symbol, SqlType left, SqlType right) {
         return new OverloadResolver(List.of(left, right))
                 .resolve(
-                        getOverloads(symbol),
+                        symbol, getOverloads(symbol),
                         true,
                         () -> left.displayName() + " " + symbol + " " + right.displayName());
     }
@@ -84,7 +84,7 @@ public final class FunctionRegistry {
     /** Resolves a prefix operator. */
     public ResolvedFunction resolvePrefixOperator(String symbol, SqlType operand) {
         return new OverloadResolver(List.of(operand))
-                .resolve(getOverloads(symbol), true, () -> symbol + " " + operand.displayName());
+                .resolve(symbol, getOverloads(symbol), true, () -> symbol + " " + operand.displayName());
     }
 
     /** All overloads of one name have the same kind of body, so the first one decides. */

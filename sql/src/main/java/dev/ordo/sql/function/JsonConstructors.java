@@ -1,5 +1,6 @@
 package dev.ordo.sql.function;
 
+import dev.ordo.sql.type.Types;
 import static dev.ordo.sql.type.Types.ANY;
 import static dev.ordo.sql.type.Types.ANYARRAY;
 import static dev.ordo.sql.type.Types.ANYELEMENT;
@@ -66,12 +67,8 @@ final class JsonConstructors {
                     .aggregate(types -> new AggregateFunctions.Collector((values, context) ->
                             finish.apply("{ " + formatPairs(types, values, context) + " }", context)));
         }
-        all.define("row_to_json", JSON, RECORD)
-                .stable()
-                .scalar(call -> formatValue(call.types().getFirst(), call.get(0), call.context()));
-        all.define("array_to_json", JSON, ANYARRAY)
-                .stable()
-                .scalar(call -> formatValue(call.types().getFirst(), call.get(0), call.context()));
+        all.define("row_to_json", JSON, RECORD, Types.BOOL).optional(1).stable().scalar(call -> formatRecord(call.types().getFirst(), call.getList(0), getSeparator(call), call.context()));
+all.define("array_to_json", JSON, ANYARRAY, Types.BOOL).optional(1).stable().scalar(call -> formatArray(List.of(call.types().getFirst().elementType()), call.getList(0), getSeparator(call), call.context()));
     }
 
     private static List<@Nullable Object> listArguments(Call call) {
@@ -132,15 +129,15 @@ final class JsonConstructors {
                 Json.format(DateTimeFormat.formatTimestamp(
                         (Long) value, type.kind() == TypeKind.TIMESTAMP ? null : context.getTimeZone(), true));
             case ARRAY -> formatArray(List.of(type.elementType()), Values.asList(value), ",", context);
-            case RECORD -> {
-                List<String> members = new ArrayList<>();
-                for (Object field : Values.asList(value)) {
-                    String text = formatValue(Values.getMemberType(type, members.size()), field, context);
-                    members.add(Json.format(type.fields().get(members.size()).name()) + ":" + text);
-                }
-                yield "{" + StringFunctions.join(context, ",", members) + "}";
-            }
+            case RECORD -> formatRecord(type, Values.asList(value), ",", context);
             default -> Json.format(TextFormat.format(type, value, context));
         };
     }
+
+/** The optional second argument of call asks for a line break between the members. */
+private static String getSeparator(Definitions.Call call) { return call.count() > 1 && (Boolean) call.get(1) ? ",\n " : ","; }
+
+private static String formatRecord(SqlType type, List<@Nullable Object> fields, String separator, ValueContext context) {
+List<String> members = new ArrayList<>(); for (Object field : fields) { String text = formatValue(Values.getMemberType(type, members.size()), field, context); members.add(Json.format(type.fields().get(members.size()).name()) + ":" + text); }
+return "{" + StringFunctions.join(context, separator, members) + "}"; }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.error.PostgresNames;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
@@ -264,7 +265,10 @@ final class FunctionBinder {
         if (name.equals("unnest") && getFieldTypes(function.returnType()).equals(getFieldTypes(shape))) {
             return invocation;
         }
-        if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
+        if (routines.isEmpty() && name.contains("_populate_record") && function.returnType().kind() == TypeKind.RECORD) {
+List<Scalar> arguments = List.of(coercions.coerceRow(invocation.arguments.getFirst(), shape, CastContext.IMPLICIT), invocation.arguments.getLast());
+return new Invocation(resolveOverload(arguments, List.of()), arguments); }
+if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
                     "a column definition list is only allowed for functions returning \"record\"");
@@ -304,7 +308,7 @@ final class FunctionBinder {
     private ResolvedFunction resolveOverload(List<Scalar> arguments, List<String> argumentNames) {
         if (routines.isEmpty()
                 && binder.environment.getFunctions().getOverloads(name).isEmpty()
-                && PostgresFunctionNames.contains(name)) {
+                && (PostgresNames.FUNCTIONS.contains(name) || PostgresNames.TYPES.contains(name))) {
             throw SqlException.unsupported("the function " + name);
         }
         // A qualified name, or one with named arguments, matches no built-in function.
