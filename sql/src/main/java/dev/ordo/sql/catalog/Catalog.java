@@ -1,6 +1,5 @@
 package dev.ordo.sql.catalog;
 
-import dev.ordo.sql.error.PostgresNames;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.ObjectName;
@@ -10,13 +9,13 @@ import dev.ordo.sql.catalog.ObjectIndex.ClassKey;
 import dev.ordo.sql.catalog.ObjectIndex.MemberKey;
 import dev.ordo.sql.catalog.ObjectIndex.NameKey;
 import dev.ordo.sql.catalog.ObjectIndex.ReferenceKey;
+import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     /** The name of the only database. */
     public static final String DATABASE_NAME = "ordo";
-
-    
 
     private final CatalogVersion version;
     final ObjectIndex objects;
@@ -141,8 +138,13 @@ public final class Catalog {
     /** Returns the table, view or sequence called {@code name}, or throws 42P01. */
     public Relation getRelation(QualifiedName name, List<String> searchPath) {
         Relation relation = findRelation(name, searchPath);
-        if (relation == null && PostgresNames.RELATIONS.contains("pg_catalog".equals(name.schema()) ? name.name() : name.toString())) { throw SqlException.unsupported("the system relation " + name).withPosition(name.position().toErrorPosition()); }
-if (relation == null) {
+        if (relation == null
+                && PostgresNames.RELATIONS.contains(
+                        "pg_catalog".equals(name.schema()) ? name.name() : name.toString())) {
+            throw SqlException.unsupported("the system relation " + name)
+                    .withPosition(name.position().toErrorPosition());
+        }
+        if (relation == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")
                     .withPosition(name.position().toErrorPosition());
         }

@@ -90,11 +90,15 @@ public record Aggregate(
         MemoryAccount memory = new MemoryAccount(frame.execution);
         SqlType[] types = HashKey.getTypes(keys);
         return new Cursor.Buffering(input.open(frame), memory) {
-            private @Nullable Object @Nullable [] firstRowOfNextGroup =
-                    source.next() ? frame.saveSlots(inputSlots) : null;
+            private @Nullable Object @Nullable [] firstRowOfNextGroup;
+            private boolean isStarted;
 
             @Override
             public boolean next() {
+                if (!isStarted) {
+                    isStarted = true;
+                    firstRowOfNextGroup = source.next() ? frame.saveSlots(inputSlots) : null;
+                }
                 if (firstRowOfNextGroup == null) {
                     return false;
                 }

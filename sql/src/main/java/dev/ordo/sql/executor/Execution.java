@@ -66,6 +66,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     private @Nullable AccessControl accessControl;
 
+    /** The innermost adaptive operator or trial that is running. */
+    @Nullable
+    RowMonitor rowMonitor;
+
     /** The foreign key work that the innermost running statement does when it ends. */
     @Nullable
     Deque<ForeignKeyLink.Event> foreignKeyEvents;
@@ -208,6 +212,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
         depth += levelCount;
     }
 
+    int getDepth() {
+        return depth;
+    }
+
     void releaseDepth(int levelCount) {
         depth -= levelCount;
     }
@@ -216,6 +224,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public void chargeRows(int rowCount) {
         transientBytes = 0;
         context.chargeRows(rowCount);
+        if (rowMonitor != null) {
+            rowMonitor.addRows(rowCount);
+        }
     }
 
     void chargeTransientValue(Object value) {

@@ -24,6 +24,10 @@ public final class MemoryAccount {
         addBytes(Values.estimateSize(value));
     }
 
+    long getByteCount() {
+        return byteCount;
+    }
+
     void addBytes(long bytes) {
         byteCount += bytes;
         execution.chargeMemory(bytes);

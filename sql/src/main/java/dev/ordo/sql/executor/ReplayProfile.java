@@ -30,6 +30,8 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             NestedLoop.class,
             HashLookup.class,
             Sort.class,
+            Adaptive.class,
+            AdaptiveLookup.class,
             Aggregate.class,
             ClaimRows.class,
             CommonTables.With.class,

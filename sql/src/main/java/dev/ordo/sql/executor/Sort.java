@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * A stable sort in memory. Without keys it only reads all of input before it returns a row.
  *
  * @param limit with offset, bounds the rows that the consumer pulls, so that the others need not be kept
+ * @param presortedKeyCount how many leading keys input is ordered by, which lets a bounded sort stop early
  */
-public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limit, Scalar offset)
+public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limit, Scalar offset, int presortedKeyCount)
         implements Operator.Unary {
     /** The limit or offset of a sort that has none. */
     public static final Scalar UNBOUNDED = new Scalar.Constant(Types.INT8, null);
@@ -24,9 +25,16 @@ public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limi
         MemoryAccount memory = new MemoryAccount(frame.execution);
         List<@Nullable Object[]> rows = new ArrayList<>();
         @Nullable Object[] lastKeptRow = null;
+        Comparator<@Nullable Object[]> inputOrder =
+                Ordering.createComparator(keys.subList(0, presortedKeyCount), slots.length);
         try (Cursor source = input.open(frame)) {
             while (source.next()) {
                 @Nullable Object[] row = Ordering.appendKeys(frame.saveSlots(slots), keys, frame);
+                if (presortedKeyCount > 0
+                        && rows.size() >= Math.max(1, keptCount)
+                        && inputOrder.compare(rows.getLast(), row) != 0) {
+                    break;
+                }
                 if (lastKeptRow != null && order.compare(row, lastKeptRow) >= 0) {
                     continue;
                 }

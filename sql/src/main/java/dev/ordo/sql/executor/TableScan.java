@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -67,6 +68,17 @@ public final class TableScan implements Operator {
             return readPoint(prefix, frame) ? Cursor.ofCurrentRow() : Cursor.EMPTY;
         }
         return new RangeCursor(frame, List.of(prefix).iterator());
+    }
+
+    /** Returns a scan of the same index entries that reads no row and applies no filter. */
+    public TableScan withEntriesOnly() {
+        return new TableScan(
+                description,
+                tablePrefix,
+                ranges,
+                new Output(null, new TableLayout.KeyDecoder(0, new Index.Key[0], new int[0]), -1),
+                mode,
+                List.of());
     }
 
     private boolean readPoint(byte[] key, Frame frame) {

@@ -38,7 +38,7 @@ public record Window(
         return new Cursor.Buffering(input.open(frame), memory) {
             private List<@Nullable Object[]> rows = List.of();
             private List<@Nullable Object[]> results = List.of();
-            private @Nullable Object @Nullable [] firstRowOfNextPartition = readRow();
+            private @Nullable Object @Nullable [] firstRowOfNextPartition;
             private int rowIndex;
 
             private @Nullable Object @Nullable [] readRow() {
@@ -59,7 +59,7 @@ public record Window(
             }
 
             private boolean readPartition() {
-                @Nullable Object[] row = firstRowOfNextPartition;
+                @Nullable Object[] row = rows.isEmpty() ? readRow() : firstRowOfNextPartition;
                 if (row == null) {
                     return false;
                 }

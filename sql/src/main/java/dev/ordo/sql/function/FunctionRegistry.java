@@ -65,7 +65,8 @@ public final class FunctionRegistry {
         overloads.addAll(userOverloads);
         return new OverloadResolver(argumentTypes)
                 .resolve(
-                        name, overloads,
+                        name,
+                        overloads,
                         false,
                         () -> argumentTypes.stream()
                                 .map(SqlType::displayName)
@@ -76,7 +77,8 @@ public final class FunctionRegistry {
     public ResolvedFunction resolveOperator(String symbol, SqlType left, SqlType right) {
         return new OverloadResolver(List.of(left, right))
                 .resolve(
-                        symbol, getOverloads(symbol),
+                        symbol,
+                        getOverloads(symbol),
                         true,
                         () -> left.displayName() + " " + symbol + " " + right.displayName());
     }

@@ -1,6 +1,5 @@
 package dev.ordo.sql.function;
 
-import dev.ordo.sql.type.Types;
 import static dev.ordo.sql.type.Types.ANY;
 import static dev.ordo.sql.type.Types.ANYARRAY;
 import static dev.ordo.sql.type.Types.ANYELEMENT;
@@ -18,6 +17,7 @@ import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
@@ -67,8 +67,19 @@ final class JsonConstructors {
                     .aggregate(types -> new AggregateFunctions.Collector((values, context) ->
                             finish.apply("{ " + formatPairs(types, values, context) + " }", context)));
         }
-        all.define("row_to_json", JSON, RECORD, Types.BOOL).optional(1).stable().scalar(call -> formatRecord(call.types().getFirst(), call.getList(0), getSeparator(call), call.context()));
-all.define("array_to_json", JSON, ANYARRAY, Types.BOOL).optional(1).stable().scalar(call -> formatArray(List.of(call.types().getFirst().elementType()), call.getList(0), getSeparator(call), call.context()));
+        all.define("row_to_json", JSON, RECORD, Types.BOOL)
+                .optional(1)
+                .stable()
+                .scalar(call ->
+                        formatRecord(call.types().getFirst(), call.getList(0), getSeparator(call), call.context()));
+        all.define("array_to_json", JSON, ANYARRAY, Types.BOOL)
+                .optional(1)
+                .stable()
+                .scalar(call -> formatArray(
+                        List.of(call.types().getFirst().elementType()),
+                        call.getList(0),
+                        getSeparator(call),
+                        call.context()));
     }
 
     private static List<@Nullable Object> listArguments(Call call) {
@@ -134,10 +145,18 @@ all.define("array_to_json", JSON, ANYARRAY, Types.BOOL).optional(1).stable().sca
         };
     }
 
-/** The optional second argument of call asks for a line break between the members. */
-private static String getSeparator(Definitions.Call call) { return call.count() > 1 && (Boolean) call.get(1) ? ",\n " : ","; }
+    /** The optional second argument of call asks for a line break between the members. */
+    private static String getSeparator(Definitions.Call call) {
+        return call.count() > 1 && (Boolean) call.get(1) ? ",\n " : ",";
+    }
 
-private static String formatRecord(SqlType type, List<@Nullable Object> fields, String separator, ValueContext context) {
-List<String> members = new ArrayList<>(); for (Object field : fields) { String text = formatValue(Values.getMemberType(type, members.size()), field, context); members.add(Json.format(type.fields().get(members.size()).name()) + ":" + text); }
-return "{" + StringFunctions.join(context, separator, members) + "}"; }
+    private static String formatRecord(
+            SqlType type, List<@Nullable Object> fields, String separator, ValueContext context) {
+        List<String> members = new ArrayList<>();
+        for (Object field : fields) {
+            String text = formatValue(Values.getMemberType(type, members.size()), field, context);
+            members.add(Json.format(type.fields().get(members.size()).name()) + ":" + text);
+        }
+        return "{" + StringFunctions.join(context, separator, members) + "}";
+    }
 }

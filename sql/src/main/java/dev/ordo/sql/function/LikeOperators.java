@@ -7,6 +7,7 @@ import static dev.ordo.sql.type.Types.TEXT;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -95,13 +96,40 @@ final class LikeOperators {
     }
 
     private static String convertSimilarPattern(String pattern, String escapeText) {
+        return "^(?:" + String.join("", convertSimilarParts(pattern, escapeText, false)) + ")$";
+    }
+
+    /** Returns a regular expression whose only group is the part that SUBSTRING with the SIMILAR pattern selects. */
+    static String convertSubstringPattern(String pattern, String escapeText) {
+        List<String> parts = convertSimilarParts(pattern, escapeText, true);
+        if (parts.size() > 3) {
+            throw new SqlException(
+                    SqlState.INVALID_USE_OF_ESCAPE_CHARACTER,
+                    "SQL regular expression may not contain more than two escape-double-quote separators");
+        }
+        return parts.size() == 1
+                ? "^(" + parts.getFirst() + ")$"
+                : "^(?:" + parts.get(0) + ")(" + parts.get(1) + ")"
+                        + (parts.size() == 3 ? "(?:" + parts.get(2) + ")$" : "$");
+    }
+
+    /**
+     * Translates the parts of pattern between its escaped double quotes.
+     *
+     * @param isFirstPartLazy whether the first part matches as little as it can
+     */
+    private static List<String> convertSimilarParts(String pattern, String escapeText, boolean isFirstPartLazy) {
         int escape = parseEscape(escapeText);
-        StringBuilder out = new StringBuilder("^(?:");
+        List<String> parts = new ArrayList<>();
+        StringBuilder out = new StringBuilder();
         boolean isEscaped = false;
         boolean isInBrackets = false;
         for (int c : pattern.codePoints().toArray()) {
-            if (isEscaped) {
-                out.append(c == '"' ? "" : "\\" + Character.toString(c));
+            if (isEscaped && c == '"') {
+                parts.add(out.toString());
+                out.setLength(0);
+            } else if (isEscaped) {
+                out.append('\\').appendCodePoint(c);
             } else if (c != escape) {
                 isInBrackets = isInBrackets ? c != ']' : c == '[';
                 out.append(
@@ -112,9 +140,13 @@ final class LikeOperators {
                             case '\\', '.', '^', '$' -> "\\" + (char) c;
                             default -> Character.toString(c);
                         });
+                if (isFirstPartLazy && parts.isEmpty() && !isInBrackets && "%*+?}".indexOf(c) >= 0) {
+                    out.append('?');
+                }
             }
             isEscaped = !isEscaped && c == escape;
         }
-        return out.append(")$").toString();
+        parts.add(out.toString());
+        return parts;
     }
 }

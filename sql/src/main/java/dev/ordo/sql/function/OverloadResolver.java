@@ -34,7 +34,8 @@ final class OverloadResolver {
     }
 
     /** Returns the best overload, or raises 0A000, 42883 or 42725 with the description of the call. */
-    ResolvedFunction resolve(String name,List<FunctionDefinition> overloads, boolean isOperator, Supplier<String> description) {
+    ResolvedFunction resolve(
+            String name, List<FunctionDefinition> overloads, boolean isOperator, Supplier<String> description) {
         FunctionDefinition exact = findExact(overloads, arguments);
         if (exact == null
                 && isOperator
@@ -45,8 +46,10 @@ final class OverloadResolver {
                     Collections.nCopies(2, arguments.get(arguments.get(0).isUnknown() ? 1 : 0)));
         }
         List<Candidate> candidates = selectBest(exact != null ? List.of(exact) : overloads, arguments);
-        if (candidates.isEmpty()) { candidates = selectBest(MissingOverloads.getOverloads(name), arguments); }
-if (candidates.isEmpty()) {
+        if (candidates.isEmpty()) {
+            candidates = selectBest(MissingOverloads.getOverloads(name), arguments);
+        }
+        if (candidates.isEmpty()) {
             throw new SqlException(
                             SqlState.UNDEFINED_FUNCTION,
                             isOperator

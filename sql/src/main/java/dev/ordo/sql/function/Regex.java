@@ -62,12 +62,18 @@ public record Regex(Pattern pattern, int size) {
 
     /** Passes the first match, or every match if {@code isGlobal}, to {@code action}. Returns whether there was one. */
     boolean findMatches(FunctionContext context, String text, boolean isGlobal, Consumer<Matcher> action) {
+        return findMatches(context, text, 0, isGlobal, action);
+    }
+
+    /** As the other overload, from the char index firstStart on. */
+    boolean findMatches(
+            FunctionContext context, String text, int firstStart, boolean isGlobal, Consumer<Matcher> action) {
         StringFunctions.chargeSearch(context, text.length(), size * 4L);
         context.chargeBudget(size * COMPILATION_WORK_PER_ATOM);
         Matcher matcher = pattern.matcher(text);
         int matchCount = 0;
         long searchedLength = 0;
-        for (int start = 0; (isGlobal || matchCount == 0) && start <= text.length() && matcher.find(start); ) {
+        for (int start = firstStart; (isGlobal || matchCount == 0) && start <= text.length() && matcher.find(start); ) {
             action.accept(matcher);
             start = matcher.end();
             if (matcher.start() == start) {

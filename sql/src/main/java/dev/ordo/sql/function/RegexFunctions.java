@@ -12,6 +12,7 @@ import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The regular expression operators and functions. */
@@ -27,19 +28,19 @@ final class RegexFunctions {
         }
         all.define("regexp_like", BOOL, TEXT, TEXT, TEXT)
                 .optional(1)
-                .scalar(call -> hasMatch(call, getLocalOptions(call)));
-        all.define("regexp_count", INT4, TEXT, TEXT)
-                .scalar(call -> (long) collectGroups(call, "g").size());
+                .scalar(call -> hasMatch(call, getLocalOptions(call, 2)));
+        all.define("regexp_count", INT4, TEXT, TEXT, INT4, TEXT)
+                .optional(2)
+                .scalar(call -> findFrom(call, 2, getLocalOptions(call, 3), 0, _ -> {}));
         all.define("regexp_match", TEXT.arrayType(), TEXT, TEXT, TEXT)
                 .optional(1)
-                .scalar(call -> collectGroups(call, getLocalOptions(call)).stream()
+                .scalar(call -> collectGroups(call, getLocalOptions(call, 2)).stream()
                         .findFirst()
                         .orElse(null));
-        all.define("regexp_substr", TEXT, TEXT, TEXT).scalar(call -> {
-            @Nullable Object[] arguments = {call.get(0), "(" + call.getText(1) + ")"};
-            List<List<@Nullable String>> matches = collectGroups(new Call(call.context(), call.types(), arguments), "");
-            return matches.isEmpty() ? null : matches.getFirst().getFirst();
-        });
+        all.define("regexp_substr", TEXT, TEXT, TEXT, INT4, INT4, TEXT, INT4)
+                .optional(4)
+                .scalar(RegexFunctions::findSubstring);
+        all.define("substring", TEXT, TEXT, TEXT, TEXT).scalar(RegexFunctions::findSimilarPart);
         all.define("regexp_matches", TEXT.arrayType(), TEXT, TEXT, TEXT)
                 .optional(1)
                 .rows(call -> collectGroups(call, call.getText(2, "")));
@@ -47,18 +48,75 @@ final class RegexFunctions {
             List<List<@Nullable String>> matches = collectGroups(call, "");
             return matches.isEmpty() ? null : matches.getFirst().getFirst();
         });
-        all.define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT).optional(1).scalar(RegexFunctions::replaceMatches);
+        all.define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT)
+                .optional(1)
+                .scalar(call -> replaceMatches(
+                        call,
+                        call.count(),
+                        call.getText(3, ""),
+                        call.getText(3, "").contains("g") ? 0 : 1));
+        all.define("regexp_replace", TEXT, TEXT, TEXT, TEXT, INT4, INT4, TEXT)
+                .optional(2)
+                .scalar(call -> replaceMatches(call, 3, call.getText(5, ""), getAtLeast(call, 4, "n", 0, 1)));
         all.define("regexp_split_to_array", TEXT.arrayType(), TEXT, TEXT, TEXT)
                 .optional(1)
                 .scalar(RegexFunctions::splitAtMatches);
         all.define("regexp_split_to_table", TEXT, TEXT, TEXT, TEXT).optional(1).rows(RegexFunctions::splitAtMatches);
     }
 
-    private static String getLocalOptions(Call call) {
-        if (call.getText(2, "").contains("g")) {
+    private static String getLocalOptions(Call call, int index) {
+        if (call.getText(index, "").contains("g")) {
             throw Definitions.createInvalidParameter("the function does not support the \"global\" option");
         }
-        return call.getText(2, "");
+        return call.getText(index, "");
+    }
+
+    private static long getAtLeast(Call call, int index, String parameterName, long minValue, long defaultValue) {
+        long value = call.getLong(index, defaultValue);
+        if (value < minValue) {
+            throw Definitions.createInvalidParameter("invalid value for parameter \"" + parameterName + "\": " + value);
+        }
+        return value;
+    }
+
+    /**
+     * Searches from the position in the optional argument at startIndex, and returns the number of matches that it has seen.
+     *
+     * @param matchNumber the match to pass to action, counted from 1, or 0 for all
+     */
+    private static long findFrom(
+            Call call, int startIndex, String options, long matchNumber, Consumer<Matcher> action) {
+        String text = call.getText(0);
+        long skippedCount = getAtLeast(call, startIndex, "start", 1, 1) - 1;
+        Regex regex = Regex.compile(call.context(), call.getText(1), options);
+        long[] matchCount = {0};
+        if (skippedCount <= text.codePointCount(0, text.length())) {
+            regex.findMatches(
+                    call.context(), text, text.offsetByCodePoints(0, (int) skippedCount), matchNumber != 1, matcher -> {
+                        if (++matchCount[0] == matchNumber || matchNumber == 0) {
+                            action.accept(matcher);
+                        }
+                    });
+        }
+        return matchCount[0];
+    }
+
+    private static @Nullable String findSubstring(Call call) {
+        long group = getAtLeast(call, 5, "subexpr", 0, 0);
+        @Nullable String[] result = {null};
+        findFrom(call, 2, getLocalOptions(call, 4), getAtLeast(call, 3, "n", 1, 1), matcher -> {
+            if (group <= Math.max(1, matcher.groupCount())) {
+                result[0] = matcher.group((int) Math.min(group, matcher.groupCount()));
+            }
+        });
+        return result[0];
+    }
+
+    private static @Nullable String findSimilarPart(Call call) {
+        @Nullable String[] result = {null};
+        Regex.compile(call.context(), LikeOperators.convertSubstringPattern(call.getText(1), call.getText(2)), "")
+                .findMatches(call.context(), call.getText(0), false, matcher -> result[0] = matcher.group(1));
+        return result[0];
     }
 
     private static boolean hasMatch(Call call, String options) {
@@ -82,17 +140,15 @@ final class RegexFunctions {
         return matches;
     }
 
-    private static String replaceMatches(Call call) {
+    private static String replaceMatches(Call call, int startIndex, String options, long matchNumber) {
         String text = call.getText(0);
-        String options = call.getText(3, "");
         StringBuilder out = new StringBuilder();
         int[] copiedEnd = {0};
-        Regex.compile(call.context(), call.getText(1), options)
-                .findMatches(call.context(), text, options.contains("g"), matcher -> {
-                    appendReplacement(
-                            call.context(), out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
-                    copiedEnd[0] = matcher.end();
-                });
+        findFrom(call, startIndex, options, matchNumber, matcher -> {
+            appendReplacement(
+                    call.context(), out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
+            copiedEnd[0] = matcher.end();
+        });
         return out.append(text, copiedEnd[0], text.length()).toString();
     }
 
@@ -118,7 +174,7 @@ final class RegexFunctions {
         String text = call.getText(0);
         List<String> parts = new ArrayList<>();
         int[] partStart = {0};
-        Regex.compile(call.context(), call.getText(1), getLocalOptions(call))
+        Regex.compile(call.context(), call.getText(1), getLocalOptions(call, 2))
                 .findMatches(call.context(), text, true, matcher -> {
                     if (matcher.end() > partStart[0] && matcher.start() < text.length()) {
                         parts.add(text.substring(partStart[0], matcher.start()));

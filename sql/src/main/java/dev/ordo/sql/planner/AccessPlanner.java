@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.Adaptive;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.NestedLoop;
@@ -9,14 +10,21 @@ import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.TableScan;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses how to read one table: through one index, through one for each branch of an OR, or for each row of a list. */
 final class AccessPlanner {
     private static final double FULL_SCAN_FRACTION = 0.5;
+
+    private static final int MAX_ALTERNATIVE_COUNT = 4;
 
     private final Binder binder;
     private final Source.TableRows source;
@@ -29,38 +37,97 @@ final class AccessPlanner {
 
     Plan plan(Request request) {
         Plan best = planSingleIndex(request, false);
+        List<Plan> plans = new ArrayList<>(List.of(best));
+        boolean isAdaptive = binder.isRestartable(source, request.filters());
         for (Scalar filter : request.filters()) {
             if (best.isSingleRow() || filter.isVolatile()) {
                 continue;
             }
             Plan alternative = null;
-            if (Construct.hasKind(filter, Construct.Kind.OR) && best.cost() > Plan.TABLE_ROW_COUNT / 100) {
-                alternative =
-                        filter.getOperands().stream().allMatch(branch -> SourcePlanner.reads(branch, source.outputs))
-                                ? planUnion(filter, request, best.cost())
-                                : planOptionalFilter(filter, request, best.cost());
+            if (Construct.hasKind(filter, Construct.Kind.OR)
+                    && (isAdaptive || best.cost() > Plan.TABLE_ROW_COUNT / 100)) {
+                if (filter.getOperands().stream().allMatch(branch -> SourcePlanner.reads(branch, source.outputs))) {
+                    alternative = planUnion(filter, request, best.cost(), isAdaptive);
+                } else if (best.cost() > Plan.TABLE_ROW_COUNT / 100
+                        || isNarrowing(Construct.createOr(filter.getOperands().stream()
+                                .filter(branch -> SourcePlanner.reads(branch, source.outputs))
+                                .toList()))) {
+                    alternative = planOptionalFilter(filter, request, isAdaptive ? Plan.TABLE_ROW_COUNT : best.cost());
+                }
             } else if (filter instanceof Quantified test && test.isMembershipTest() && test.isRow()) {
                 alternative = planRowLookups(test, request);
             } else if (binder.semiJoins.containsKey(filter)) {
-                alternative = planSemiJoin(filter, binder.semiJoins.get(filter), request, best.cost());
+                alternative = planSemiJoin(
+                        filter,
+                        binder.semiJoins.get(filter),
+                        request,
+                        isAdaptive ? Math.max(best.cost(), Plan.TABLE_ROW_COUNT) : best.cost());
             }
-            best = alternative == null ? best : request.chooseCheaper(best, alternative);
+            if (alternative != null) {
+                plans.add(alternative);
+                best = request.chooseCheaper(best, alternative);
+            }
         }
-        return best;
+        return addAlternatives(
+                best,
+                plans.stream()
+                        .filter(plan -> plan.cost() < Plan.TABLE_ROW_COUNT)
+                        .toList(),
+                request,
+                false);
+    }
+
+    /** Lets best change to another of plans, because estimates can be wrong by any factor. */
+    @SuppressWarnings("ReferenceEquality")
+    private Plan addAlternatives(Plan best, List<Plan> plans, Request request, boolean needsKey) {
+        if (best.isSingleRow() || !binder.isRestartable(source, request.filters())) {
+            return best;
+        }
+        boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
+        BitSet slots = Source.intersect(source.outputs, binder.referencedSlots);
+        if (needsKey) {
+            slots.set(source.getKeySlot());
+        }
+        return best.withAlternatives(
+                plans.stream()
+                        .filter(plan -> plan != best && (plan.isOrdered() || !needsOrder))
+                        .sorted(Comparator.comparingDouble(Plan::cost))
+                        .limit(MAX_ALTERNATIVE_COUNT)
+                        .map(plan -> plan.operator() instanceof TableScan scan
+                                ? new Adaptive.Alternative(scan, scan.withEntriesOnly(), 2)
+                                : new Adaptive.Alternative(plan.operator(), plan.operator(), 0.25))
+                        .toList(),
+                slots.stream().toArray());
+    }
+
+    /** Returns whether an index serves condition by itself. */
+    private boolean isNarrowing(Scalar condition) {
+        return planSingleIndex(Request.ALL_ROWS.withFilters(Source.splitConjuncts(condition)), false)
+                        .cost()
+                < Plan.TABLE_ROW_COUNT;
     }
 
     private Plan planSingleIndex(Request request, boolean needsKey) {
         Table table = source.table;
-        Plan best = new IndexPath(binder, source, table.findClusteredIndex(), request).createPlan(needsKey);
+        IndexPath bestPath = new IndexPath(binder, source, table.findClusteredIndex(), request);
+        Plan best = bestPath.createPlan(needsKey);
+        Map<IndexPath, Plan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
         for (Index index : table.indexes()) {
             if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
                 IndexPath path = new IndexPath(binder, source, index, request);
                 if (path.isUsable()) {
-                    best = request.chooseCheaper(best, path.createPlan(needsKey));
+                    Plan plan = path.createPlan(needsKey);
+                    plans.put(path, plan);
+                    if (request.getTotalCost(plan) < request.getTotalCost(best)) {
+                        best = plan;
+                        bestPath = path;
+                    }
                 }
             }
         }
-        return best;
+        IndexPath chosenPath = bestPath;
+        plans.keySet().removeIf(path -> !path.canBeNarrowerThan(chosenPath));
+        return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
     }
 
     private static List<Scalar> replaceFilter(Request request, Scalar filter, List<Scalar> replacement) {
@@ -94,22 +161,29 @@ final class AccessPlanner {
                 choice, filtered.rowCount(), filtered.cost(), filtered.isOrdered() && unfiltered.isOrdered(), false);
     }
 
-    /** Returns null unless every branch of disjunction is much cheaper than singleCost. */
-    private @Nullable Plan planUnion(Scalar disjunction, Request request, double singleCost) {
+    /**
+     * Returns a plan that is preferred if every branch of disjunction is much cheaper than singleCost. Otherwise returns null
+     * or, if isAdaptive and an index serves every branch, a plan that serves as an alternative.
+     */
+    private @Nullable Plan planUnion(Scalar disjunction, Request request, double singleCost, boolean isAdaptive) {
+        boolean isPreferred = singleCost > Plan.TABLE_ROW_COUNT / 100;
         List<Operator> branches = new ArrayList<>();
         double cost = 0;
         for (Scalar branch : disjunction.getOperands()) {
             List<Scalar> filters = replaceFilter(request, disjunction, Source.splitConjuncts(branch));
             binder.chargeSteps(filters.size());
             Plan plan = planSingleIndex(request.withoutOrder().withFilters(filters), true);
-            if (plan.cost() > singleCost * FULL_SCAN_FRACTION
+            isPreferred &= plan.cost() <= singleCost * FULL_SCAN_FRACTION;
+            if (!(isPreferred || (isAdaptive && isNarrowing(branch)))
                     || filters.stream().anyMatch(Scalar::isVolatile)) {
                 return null;
             }
             branches.add(plan.operator());
             cost += plan.cost();
         }
-        cost = Math.min(cost, singleCost * FULL_SCAN_FRACTION);
+        cost = isPreferred
+                ? Math.min(cost, singleCost * FULL_SCAN_FRACTION)
+                : Math.min(singleCost + cost, Plan.TABLE_ROW_COUNT - 1);
         Scalar[] rowKey = {new Scalar.Slot(Types.BYTEA, source.getKeySlot(), source.alias)};
         return new Plan(new Operators.Distinct(new Operators.Append(branches), rowKey), cost / 2, cost, false, false);
     }

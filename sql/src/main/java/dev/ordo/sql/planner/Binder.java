@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that the binders of one statement share. */
 final class Binder {
     private static final int MAX_DEPTH = 400;
+    private static final int ADAPTIVE_PLANS_VERSION = 3;
     private static final int MAX_SLOTS = 100_000;
     private static final int MAX_STEPS = 4_000_000;
     private static final int SLOTS_PER_STEP = 4;
@@ -132,6 +133,36 @@ final class Binder {
         return new ReplayProfile(
                 stepCount + slotCount / SLOTS_PER_STEP,
                 deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, subqueries));
+    }
+
+    /** Returns whether the plans of cluster version 3, which adapt to the rows, are in use. All sites must plan alike, since a plan determines the order of rows. */
+    boolean hasAdaptivePlans() {
+        return environment.getClusterVersion() >= ADAPTIVE_PLANS_VERSION;
+    }
+
+    /** Returns whether a plan of source with filters may be run as a trial, abandoned and run again. */
+    boolean isRestartable(Source source, List<Scalar> filters) {
+        return hasAdaptivePlans()
+                && !Source.unite(source.dependencies, Source.collectSlots(filters))
+                        .intersects(commonTableSlots)
+                && isRepeatable(filters)
+                && switch (source) {
+                    case Source.TableRows _ -> true;
+                    case Source.InnerJoin join ->
+                        isRepeatable(join.conditions)
+                                && join.inputs.stream().allMatch(input -> isRestartable(input, List.of()));
+                    case Source.OuterJoin join ->
+                        isRestartable(join.left, join.conditions) && isRestartable(join.right, List.of());
+                    case Source.Projection projection -> isRestartable(projection.input, projection.expressions);
+                    default -> false;
+                };
+    }
+
+    /** A subquery with a volatile part counts as stable if it is uncorrelated, because it runs once. */
+    private boolean isRepeatable(List<Scalar> expressions) {
+        return expressions.stream()
+                .noneMatch(expression ->
+                        expression.isVolatile() || (volatileCount > 0 && JoinPlanner.hasSubquery(expression)));
     }
 
     int allocateState() {

@@ -452,6 +452,7 @@ final class ExpressionBinder {
     private Scalar bindJsonbSubscript(Expression subscript) {
         Scalar value = bindTyped(subscript);
         if (value.getType().kind() != TypeKind.INTEGER && value.getType().category() != 'S') {
+            binder.denyReplay("a jsonb subscript of type " + value.getType());
             throw Binder.createError(
                     SqlState.DATATYPE_MISMATCH,
                     "jsonb subscript must be integer or text, not %s",
@@ -472,6 +473,7 @@ final class ExpressionBinder {
     /** Refuses a set-returning call in operands, which constructName evaluates conditionally. */
     void checkNoSetCalls(List<Scalar> operands, String constructName) {
         if (scope.block != null && scope.block.readsSetCall(operands)) {
+            binder.denyReplay("a set-returning function in " + constructName);
             throw Binder.createError(
                     SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in %s", constructName);
         }

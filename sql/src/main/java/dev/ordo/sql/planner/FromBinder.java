@@ -341,6 +341,7 @@ final class FromBinder {
     /** Returns side as the side of an outer join that is extended with nulls. */
     private BoundFrom makeNullable(BoundFrom side) {
         if (side.source.dependencies.intersects(binder.workingTableSlots)) {
+            binder.denyReplay("a recursive reference in an outer join");
             throw new SqlException(
                     SqlState.INVALID_RECURSION,
                     "a recursive reference must not appear on the nullable side of an outer join");

@@ -1,12 +1,12 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.error.PostgresNames;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.AggregateCall;
@@ -169,6 +169,7 @@ final class FunctionBinder {
         BitSet slots = Source.collectSlots(aggregate.getExpressions());
         for (Scope scope = expressions.scope; scope != null; scope = scope.parent) {
             if (scope.block != null && scope.block.aggregates.stream().anyMatch(other -> slots.get(other.slot()))) {
+                binder.denyReplay("a nested aggregate");
                 throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
             }
             if (Source.collectSlots(NamedValue.getValues(scope.columns)).intersects(slots)) {
@@ -265,10 +266,15 @@ final class FunctionBinder {
         if (name.equals("unnest") && getFieldTypes(function.returnType()).equals(getFieldTypes(shape))) {
             return invocation;
         }
-        if (routines.isEmpty() && name.contains("_populate_record") && function.returnType().kind() == TypeKind.RECORD) {
-List<Scalar> arguments = List.of(coercions.coerceRow(invocation.arguments.getFirst(), shape, CastContext.IMPLICIT), invocation.arguments.getLast());
-return new Invocation(resolveOverload(arguments, List.of()), arguments); }
-if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
+        if (routines.isEmpty()
+                && name.contains("_populate_record")
+                && function.returnType().kind() == TypeKind.RECORD) {
+            List<Scalar> arguments = List.of(
+                    coercions.coerceRow(invocation.arguments.getFirst(), shape, CastContext.IMPLICIT),
+                    invocation.arguments.getLast());
+            return new Invocation(resolveOverload(arguments, List.of()), arguments);
+        }
+        if (!function.returnType().equals(Types.RECORD) || !(function.body() instanceof RoutineBody body)) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
                     "a column definition list is only allowed for functions returning \"record\"");

@@ -42,6 +42,9 @@ final class IndexPath {
     private final List<Scalar> residual;
 
     private final List<Scalar> indexConditions = new ArrayList<>();
+    /** The filters that bound the key ranges, whether or not the ranges imply them. */
+    private final List<Scalar> narrowingFilters = new ArrayList<>();
+
     private final List<Equality> equalities = new ArrayList<>();
     private @Nullable Bound lower;
     private @Nullable Bound upper;
@@ -76,6 +79,13 @@ final class IndexPath {
         return isPredicateImplied
                 && (rowCount < Plan.TABLE_ROW_COUNT
                         || (!request.order().isEmpty() && (hasOrder(false) || hasOrder(true))));
+    }
+
+    /** Returns whether the key ranges or the predicate apply a filter that those of other do not. */
+    boolean canBeNarrowerThan(IndexPath other) {
+        return rowCount < Plan.TABLE_ROW_COUNT
+                && (!other.narrowingFilters.containsAll(narrowingFilters)
+                        || (index != null && index.predicate() != null));
     }
 
     private void matchPredicate(Scalar predicate) {
@@ -170,6 +180,7 @@ final class IndexPath {
                     && call.getName().equals("~~")
                     && isKey(call.getOperand(0), keyIndex)) {
                 matchPattern(call.getOperand(1), keyIndex);
+                narrowingFilters.add(filter);
             } else {
                 hasBound |=
                         Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL) && isKey(filter.getOperand(0), keyIndex);
@@ -209,7 +220,9 @@ final class IndexPath {
             operator = comparison.operator();
             values.add(comparison.value());
         }
-        setBound(operator, values, true);
+        if (setBound(operator, values, true)) {
+            narrowingFilters.add(filter);
+        }
     }
 
     /** Bounds a text key by the literal prefix of a LIKE pattern. */
@@ -242,6 +255,7 @@ final class IndexPath {
     private void consume(Scalar filter) {
         residual.remove(filter);
         indexConditions.add(filter);
+        narrowingFilters.add(filter);
     }
 
     /** Returns whether a scan in one direction has the requested order. */

@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.executor.Adaptive;
 import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.NestedLoop;
 import dev.ordo.sql.executor.Scalar;
@@ -19,6 +20,8 @@ final class JoinPlanner {
     /** With more inputs, only the cheapest one is tried as the first. */
     private static final int MAX_INPUTS_FOR_ALL_STARTS = 8;
 
+    private static final int MAX_ALTERNATIVE_COUNT = 2;
+
     /** A condition, and the slots of the join that it reads. A volatile one waits for all of them. */
     private record Condition(Scalar expression, BitSet slots) {}
 
@@ -35,7 +38,7 @@ final class JoinPlanner {
         this.join = join;
         this.request = request;
         List<Scalar> expressions = Source.concatenate(join.conditions, request.filters());
-        if (join.inputs.size() > 1) {
+        if (join.inputs.size() > 1 && binder.hasAdaptivePlans()) {
             for (Scalar expression : List.copyOf(expressions)) {
                 expressions.addAll(deriveRestrictions(expression));
             }
@@ -85,7 +88,7 @@ final class JoinPlanner {
         return restrictions;
     }
 
-    private static boolean hasSubquery(Scalar expression) {
+    static boolean hasSubquery(Scalar expression) {
         return expression instanceof Subquery
                 || expression.getOperands().stream().anyMatch(JoinPlanner::hasSubquery);
     }
@@ -97,15 +100,37 @@ final class JoinPlanner {
                 starts = List.of(chooseCheapest(starts));
             }
             Plan best = null;
+            List<Plan> plans = new ArrayList<>();
             for (Prefix start : starts) {
                 Prefix prefix = start;
                 while (!prefix.remainingInputs.isEmpty()) {
                     prefix = chooseCheapest(extend(prefix));
                 }
+                plans.add(prefix.plan);
                 best = request.chooseCheaper(best, prefix.plan);
             }
-            return requireNonNull(best);
+            return addAlternatives(requireNonNull(best), plans);
         });
+    }
+
+    /** Lets best change to the cheapest of the plans that start with another input. */
+    private Plan addAlternatives(Plan best, List<Plan> plans) {
+        if (plans.size() == 1 || best.isSingleRow() || !binder.isRestartable(join, request.filters())) {
+            return best;
+        }
+        boolean needsOrder = best.isOrdered() && !request.order().isEmpty();
+        List<Plan> others = plans.stream()
+                .sorted(Comparator.comparingDouble(request::getTotalCost))
+                .skip(1)
+                .filter(plan -> (plan.isOrdered() || !needsOrder)
+                        && (plan.cost() < Plan.TABLE_ROW_COUNT || best.cost() >= Plan.TABLE_ROW_COUNT))
+                .limit(MAX_ALTERNATIVE_COUNT)
+                .toList();
+        return best.withAlternatives(
+                others.stream()
+                        .map(plan -> new Adaptive.Alternative(plan.operator(), plan.operator(), 0.5 / others.size()))
+                        .toList(),
+                binder.getReferencedOutputs(join));
     }
 
     private static Prefix chooseCheapest(List<Prefix> prefixes) {
@@ -147,7 +172,7 @@ final class JoinPlanner {
         Request ordered = determinesOrder ? SourcePlanner.restrictOrder(request, laterSlots) : request.withoutOrder();
         double openCount = request.openCount() * (prefix == null ? 1 : prefix.plan.rowCount());
         Plan inner = binder.planner.planLookup(
-                input, new Request(filters, ordered.order(), ordered.isLimited(), openCount), prefix != null);
+                input, new Request(filters, ordered.order(), ordered.sortCostFactor(), openCount), prefix != null);
         inner = inner.withOrder(inner.isOrdered() && !ordered.order().isEmpty());
         if (prefix == null) {
             return inner;

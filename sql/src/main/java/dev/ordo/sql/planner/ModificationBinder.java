@@ -225,6 +225,7 @@ final class ModificationBinder {
     private Scalar bindValue(
             ExpressionBinder expressions, Expression value, Column column, DmlStatement.Overriding overriding) {
         if (value instanceof Expression.Default && isOverridden(column, overriding)) {
+            binder.denyReplay("DEFAULT with OVERRIDING USER VALUE");
             return new Scalar.Constant(column.type(), null);
         }
         return value instanceof Expression.Default
@@ -366,6 +367,7 @@ final class ModificationBinder {
         FromBinder.BoundFrom from = new FromBinder(binder, outerScope).bindItems(targetFrom, items);
         if (from.source() instanceof Source.InnerJoin join
                 && join.inputs.stream().anyMatch(input -> input.dependencies.intersects(rows.outputs))) {
+            binder.denyReplay("a lateral reference to the target table");
             throw Binder.createError(
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "invalid reference to FROM-clause entry for table \"%s\"",
@@ -461,7 +463,7 @@ final class ModificationBinder {
         Plan plan = binder.planner.plan(projected.source());
         int[] slots = Source.unite(keptSlots, Source.collectSlots(projected.getValues())).stream()
                 .toArray();
-        Operator buffer = new Sort(plan.operator(), List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED);
+        Operator buffer = new Sort(plan.operator(), List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0);
         return new BoundQuery(
                 new Source.Planned(plan.withOperator(buffer), projected.source(), List.of(), new BitSet()),
                 projected.columns());

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.executor.Adaptive;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
@@ -28,6 +29,11 @@ record Plan(Operator operator, double rowCount, double cost, boolean isOrdered, 
 
     Plan withOperator(Operator newOperator) {
         return new Plan(newOperator, rowCount, cost, isOrdered, isSingleRow);
+    }
+
+    /** Returns a plan that can change to one of alternatives. Its consumer reads only slots. */
+    Plan withAlternatives(List<Adaptive.Alternative> alternatives, int[] slots) {
+        return alternatives.isEmpty() ? this : withOperator(new Adaptive(operator, alternatives, slots));
     }
 
     Plan withOrder(boolean newIsOrdered) {

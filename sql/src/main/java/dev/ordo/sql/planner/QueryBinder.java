@@ -88,6 +88,9 @@ final class QueryBinder {
                 .<List<Scalar>>map(row -> new ArrayList<>(NamedValue.getValues(expressions.bindExpanded(row))))
                 .toList();
         checkRowLengths(rows);
+        if (values.rows().stream().flatMap(List::stream).anyMatch(ExpressionBinder::isExpanded)) {
+            binder.denyReplay("a star in VALUES");
+        }
         for (int i = 0; i < rows.getFirst().size(); i++) {
             int columnIndex = i;
             SqlType type = Coercions.findCommonType(

@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filters conditions that the plan has to apply. Their slots outside the source are set when it is opened
  * @param order an order that saves the consumer a sort, or empty
- * @param isLimited whether the consumer probably stops early, which makes the order more valuable
+ * @param sortCostFactor how much more a plan costs if it lacks the order
  * @param openCount about how often the plan is opened
  */
-record Request(List<Scalar> filters, List<Ordering> order, boolean isLimited, double openCount) {
+record Request(List<Scalar> filters, List<Ordering> order, double sortCostFactor, double openCount) {
+    /** The sortCostFactor of a consumer that probably stops early. */
+    static final double LIMITED_SORT_COST_FACTOR = 40;
+
+    private static final double SORT_COST_FACTOR = 2.5;
     static final Request ALL_ROWS = new Request(List.of(), List.of(), false, 1);
 
     /** The assumed openCount of a correlated subquery or of the step of a recursion. */
@@ -24,8 +28,16 @@ record Request(List<Scalar> filters, List<Ordering> order, boolean isLimited, do
         openCount = openCount <= 1 ? 1 : Math.scalb(1.0, Math.min(Math.getExponent(openCount - 1) + 1, 16));
     }
 
+    Request(List<Scalar> filters, List<Ordering> order, boolean isLimited, double openCount) {
+        this(filters, order, isLimited ? LIMITED_SORT_COST_FACTOR : SORT_COST_FACTOR, openCount);
+    }
+
+    boolean isLimited() {
+        return sortCostFactor > SORT_COST_FACTOR;
+    }
+
     Request withFilters(List<Scalar> newFilters) {
-        return new Request(newFilters, order, isLimited, openCount);
+        return new Request(newFilters, order, sortCostFactor, openCount);
     }
 
     Request withoutOrder() {
@@ -34,7 +46,7 @@ record Request(List<Scalar> filters, List<Ordering> order, boolean isLimited, do
 
     /** Returns the cost of plan, with that of a sort if it lacks the order. */
     double getTotalCost(Plan plan) {
-        return order.isEmpty() || plan.isOrdered() ? plan.cost() : plan.cost() * (isLimited ? 40 : 2.5);
+        return order.isEmpty() || plan.isOrdered() ? plan.cost() : plan.cost() * sortCostFactor;
     }
 
     Plan chooseCheaper(@Nullable Plan best, Plan candidate) {

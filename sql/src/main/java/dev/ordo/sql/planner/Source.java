@@ -6,6 +6,7 @@ import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.executor.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -218,6 +219,29 @@ abstract sealed class Source {
             this.limit = limit;
             this.offset = offset;
             this.isLimited = isLimited;
+        }
+    }
+
+    /** The rows of input with the results of calls, which share a window and evaluate expressions. Only keptSlots of input remain. */
+    static final class Windowed extends Source {
+        final Source input;
+        final List<Ordering> partition;
+        final List<Ordering> order;
+        final List<Window.WindowCall> calls;
+
+        Windowed(
+                Source input,
+                BitSet keptSlots,
+                List<Ordering> partition,
+                List<Ordering> order,
+                List<Window.WindowCall> calls,
+                List<Scalar> expressions) {
+            super(intersect(keptSlots, input.outputs), List.of(input), expressions);
+            this.input = input;
+            this.partition = partition;
+            this.order = order;
+            this.calls = calls;
+            calls.forEach(call -> outputs.set(call.slot()));
         }
     }
 

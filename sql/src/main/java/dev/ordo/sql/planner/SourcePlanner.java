@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.executor.AdaptiveLookup;
 import dev.ordo.sql.executor.Aggregate;
 import dev.ordo.sql.executor.AggregateCall;
 import dev.ordo.sql.executor.Call;
@@ -11,12 +12,15 @@ import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.Quantified;
+import dev.ordo.sql.executor.Ranking;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.executor.Window;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +77,8 @@ final class SourcePlanner {
             case Source.OuterJoin join -> planOuterJoin(join, remaining);
             case Source.Projection projection -> planProjection(projection, remaining);
             case Source.Grouping grouping -> planGrouping(grouping, remaining);
-            case Source.Sorted sorted -> planSorted(sorted, remaining);
+            case Source.Sorted sorted -> new SortPlanner(binder, sorted, remaining).plan();
+            case Source.Windowed windowed -> planWindow(windowed, remaining);
             case Source.Union union -> planUnion(union, remaining);
             case Source.Planned planned -> planned.plan.withOrder(false).filter(filters);
         };
@@ -109,11 +114,18 @@ final class SourcePlanner {
         Plan build = plan(source, Request.ALL_ROWS.withFilters(local));
         boolean isRegrouping = hasGrouping(source) && request.openCount() > MAX_REGROUPING_COUNT;
         boolean isIndexed = direct.cost() < build.cost() && (keys.isEmpty() || direct.cost() <= MAX_LOOKUP_COST);
-        if (isIndexed && !isRegrouping) {
+        // If an index serves the local filters, they may leave fewer rows than there are lookups.
+        boolean isAdaptive = !keys.isEmpty()
+                && varying.isEmpty()
+                && request.order().isEmpty()
+                && !direct.isSingleRow()
+                && build.cost() < Plan.TABLE_ROW_COUNT
+                && binder.isRestartable(source, request.filters());
+        if (isIndexed && !isRegrouping && !isAdaptive) {
             return direct;
         }
         BitSet outerSlots = Source.unite(source.dependencies, Source.collectSlots(Source.concatenate(local, keys)));
-        Operator lookup = new HashLookup(
+        HashLookup lookup = new HashLookup(
                 build.operator(),
                 isJoinInner ? null : direct.operator(),
                 toArray(keys),
@@ -121,6 +133,9 @@ final class SourcePlanner {
                 binder.getReferencedOutputs(source),
                 Source.subtract(outerSlots, source.outputs).stream().toArray(),
                 binder.allocateState());
+        if (isIndexed && isAdaptive) {
+            return direct.withOperator(new AdaptiveLookup(direct.operator(), lookup, binder.allocateState()));
+        }
         double matchCount = keys.isEmpty() ? build.rowCount() : Math.min(build.rowCount() / 200, 20);
         double cost = (build.cost() + build.rowCount()) / request.openCount() + matchCount;
         return new Plan(
@@ -133,7 +148,7 @@ final class SourcePlanner {
 
     private static boolean hasGrouping(Source source) {
         return switch (source) {
-            case Source.Grouping _ -> true;
+            case Source.Grouping _, Source.Windowed _ -> true;
             case Source.Projection projection -> hasGrouping(projection.input);
             case Source.Sorted sorted -> hasGrouping(sorted.input);
             case Source.Union union -> !union.isAll || hasGrouping(union.left) || hasGrouping(union.right);
@@ -238,10 +253,18 @@ final class SourcePlanner {
                 remaining.add(filter);
             }
         }
-        Request inputRequest = restrictOrder(request, computedSlots).withFilters(pushed);
+        List<Ordering> order = new ArrayList<>();
+        for (Ordering key : request.order()) {
+            Scalar substitute = isVolatile || !binder.hasAdaptivePlans() || !(key.expression() instanceof Scalar.Slot)
+                    ? null
+                    : key.expression().substitute(values);
+            order.add(substitute == null ? key : new Ordering(substitute, key.isDescending(), key.isNullsFirst()));
+        }
+        Request inputRequest =
+                restrictOrder(new Request(pushed, order, request.sortCostFactor(), request.openCount()), computedSlots);
         Plan input = plan(projection.input, inputRequest);
         int[] slots = Arrays.stream(Source.getIndexes(projection.slots))
-                .filter(binder.referencedSlots::get)
+                .filter(slot -> binder.referencedSlots.get(slot) || !binder.hasAdaptivePlans())
                 .toArray();
         return input.withOperator(new Operators.Project(
                         input.operator(),
@@ -272,9 +295,7 @@ final class SourcePlanner {
     }
 
     private Plan planGrouping(Source.Grouping grouping, Request request) {
-        BitSet keySlots = Source.collectSlots(grouping.keys.stream()
-                .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
-                .toList());
+        BitSet keySlots = getExactSlots(grouping.keys);
         BitSet otherSlots = Source.subtract(grouping.outputs, keySlots);
         List<Scalar> remaining = new ArrayList<>(request.filters());
         List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
@@ -330,18 +351,22 @@ final class SourcePlanner {
                 return null;
             }
             Scalar argument = call.arguments().getFirst();
-            Plan input = plan(
-                    grouping.input,
-                    new Request(
-                            List.of(Construct.createNullTest(argument, true)),
-                            List.of(new Ordering(argument, name.equals("max"), false)),
-                            true,
-                            request.openCount()));
-            if (!input.isOrdered()) {
-                return null;
+            List<Scalar> filters = List.of(Construct.createNullTest(argument, true));
+            List<Ordering> order = List.of(new Ordering(argument, name.equals("max"), false));
+            Scalar one = new Scalar.Constant(Types.INT8, 1L);
+            Request inputRequest = new Request(filters, order, true, request.openCount());
+            Plan input = new SortPlanner(
+                            binder,
+                            new Source.Sorted(grouping.input, order, argument.getSlots(), one, Sort.UNBOUNDED, true),
+                            inputRequest)
+                    .planFirstRows();
+            if (input == null) {
+                input = plan(grouping.input, inputRequest);
+                if (!input.isOrdered()) {
+                    return null;
+                }
             }
-            Operator firstRow =
-                    new Operators.Limit(input.operator(), new Scalar.Constant(Types.INT8, 1L), Sort.UNBOUNDED);
+            Operator firstRow = new Operators.Limit(input.operator(), one, Sort.UNBOUNDED);
             Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call), null);
             operator = operator == null
                     ? aggregate
@@ -350,15 +375,44 @@ final class SourcePlanner {
         return operator == null ? null : new Plan(operator, 1, 10, true, true);
     }
 
-    private Plan planSorted(Source.Sorted sorted, Request request) {
-        Plan input =
-                plan(sorted.input, new Request(request.filters(), sorted.keys, sorted.isLimited, request.openCount()));
-        if (input.isOrdered()) {
-            return input.withOrder(false);
-        }
-        Operator sort =
-                new Sort(input.operator(), sorted.keys, sorted.outputs.stream().toArray(), sorted.limit, sorted.offset);
-        return new Plan(sort, input.rowCount(), input.cost() + input.rowCount(), false, false);
+    private Plan planWindow(Source.Windowed window, Request request) {
+        // A filter on the partitioning keys removes whole partitions, so it changes no result in the others.
+        BitSet otherSlots = Source.subtract(
+                window.outputs,
+                getExactSlots(
+                        window.partition.stream().map(Ordering::expression).toList()));
+        List<Scalar> remaining = new ArrayList<>(request.filters());
+        List<Scalar> pushed = extract(remaining, filter -> !filter.isVolatile() && !reads(filter, otherSlots));
+        List<Ordering> keys = Source.concatenate(window.partition, window.order);
+        boolean isOrdered = !request.order().isEmpty() && Collections.indexOfSubList(keys, request.order()) == 0;
+        Plan input = plan(
+                keys.isEmpty()
+                        ? window.input
+                        : new Source.Sorted(
+                                window.input,
+                                keys,
+                                window.outputs,
+                                Sort.UNBOUNDED,
+                                Sort.UNBOUNDED,
+                                isOrdered && request.isLimited()),
+                request.withoutOrder().withFilters(pushed));
+        Operator operator = window.calls.stream().allMatch(call -> Ranking.FUNCTION_NAMES.contains(call.name()))
+                ? new Ranking(input.operator(), window.partition, window.order, window.calls)
+                : new Window(
+                        input.operator(),
+                        Source.intersect(window.outputs, window.input.outputs).stream()
+                                .toArray(),
+                        window.partition,
+                        window.order,
+                        window.calls);
+        return input.withOperator(operator).withOrder(isOrdered).filter(remaining);
+    }
+
+    /** Returns the slots among keys whose equal values no filter can tell apart. */
+    private static BitSet getExactSlots(List<Scalar> keys) {
+        return Source.collectSlots(keys.stream()
+                .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
+                .toList());
     }
 
     /** Drops the order of request if it reads any of unavailableSlots. */

@@ -15,7 +15,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.AggregateCall;
 import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.Scalar;
-import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.executor.Window;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
@@ -238,24 +237,9 @@ final class WindowBinder {
         Source source = input;
         for (Map.Entry<WindowKey, List<Window.WindowCall>> entry : callsByWindow.entrySet()) {
             WindowKey key = entry.getKey();
-            List<Ordering> keys = Source.concatenate(key.partition, key.order);
-            Source sorted = keys.isEmpty()
-                    ? source
-                    : new Source.Sorted(source, keys, binder.referencedSlots, Sort.UNBOUNDED, Sort.UNBOUNDED, false);
-            Plan plan = binder.planner.plan(sorted);
-            BitSet resultSlots = new BitSet();
-            entry.getValue().forEach(call -> resultSlots.set(call.slot()));
             binder.reserveDepth(2);
-            source = new Source.Planned(
-                    plan.withOperator(new Window(
-                            plan.operator(),
-                            binder.getReferencedOutputs(sorted),
-                            key.partition,
-                            key.order,
-                            entry.getValue())),
-                    sorted,
-                    inputExpressions,
-                    resultSlots);
+            source = new Source.Windowed(
+                    source, binder.referencedSlots, key.partition, key.order, entry.getValue(), inputExpressions);
         }
         return source;
     }

@@ -248,6 +248,9 @@ final class CommandParser {
                                 SqlState.SYNTAX_ERROR,
                                 "argument " + (i + 1) + " of CALL is an output parameter, so it must be a variable");
                     }
+                    if (variable.isConstant()) {
+                        activation.execution.denyReplay("a constant as an output argument");
+                    }
                     variable.checkAssignable();
                     activation.assign(variable, result.getRow(0).getField(fieldIndex++));
                 }

@@ -1,0 +1,73 @@
+package dev.ordo.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks queries on which the planner's estimates are wrong: their rows against PostgreSQL, and how many they read. */
+class SkewedDataTest {
+    private static final int ROW_COUNT = 30_000;
+
+    @SuppressWarnings("NullAway.Init")
+    private static PostgresComparison comparison;
+
+    @BeforeAll
+    static void createTables() throws Exception {
+        comparison = new PostgresComparison();
+        """
+CREATE TABLE buyers (id int PRIMARY KEY, name text, kind int)
+CREATE TABLE sales (id int PRIMARY KEY, tenant int, buyer int, state text, code text, day int, sent int, tags bytea[])
+INSERT INTO buyers SELECT i, 'n' || i, 1 FROM generate_series(1, 1000) i
+INSERT INTO sales SELECT i, (i %% 1000 = 7)::int, i %% 1000 + 1, CASE WHEN i < 9 OR i %% 500 = 0 THEN 'new' ELSE 'done' END, 'c' || i, i / 3, nullif(i %% 3000, 0), '{a}' FROM generate_series(1, %d) i
+CREATE INDEX ON buyers (kind)
+CREATE INDEX ON buyers (name)
+CREATE INDEX ON sales (tenant)
+CREATE INDEX ON sales (buyer)
+CREATE INDEX ON sales (state)
+CREATE INDEX ON sales (code)
+CREATE INDEX ON sales (day)
+CREATE INDEX ON sales (sent)
+""".formatted(ROW_COUNT).lines().forEach(comparison::compare);
+    }
+
+    @AfterAll
+    static void closeComparison() throws Exception {
+        comparison.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM sales WHERE tenant = 0 AND code = 'c29000'",
+                "SELECT tags, day / 2 FROM sales WHERE tenant = 0 AND state = 'new'",
+                "SELECT count(*) FROM sales WHERE tenant = 0 AND state = 'new'",
+                "SELECT id FROM sales WHERE tenant = 0 AND buyer IN (3, 900)",
+                "SELECT id FROM sales WHERE tenant = 0 AND id > 29990",
+                "SELECT id FROM sales WHERE tenant = 0 AND code LIKE 'c299%'",
+                "SELECT id FROM sales WHERE tenant = 0 AND (code = 'c2' OR buyer = 3)",
+                "SELECT id FROM sales WHERE tenant = 0 AND (now() IS NULL OR code = 'c2')",
+                "SELECT id FROM sales WHERE buyer = 5 OR sent IS NULL",
+                "SELECT id FROM sales WHERE tenant = 0 AND buyer IN (SELECT id FROM buyers WHERE name = 'n4')",
+                "SELECT b.name, s.state FROM sales s JOIN buyers b ON b.id = s.buyer WHERE s.tenant = 0 AND b.name = 'n4'",
+                "SELECT b.name FROM sales s JOIN buyers b ON b.id = s.buyer WHERE b.kind = 1 AND s.state = 'new'",
+                "SELECT id FROM sales ORDER BY day DESC, id LIMIT 10 OFFSET 4",
+                "SELECT day FROM sales WHERE state = 'done' ORDER BY day DESC LIMIT 10",
+                "SELECT id FROM sales WHERE sent IS NULL ORDER BY day LIMIT 8",
+                "SELECT id FROM sales WHERE tenant = 0 AND (day, id) > (5000, 5) ORDER BY day, id LIMIT 10",
+                "SELECT min(day), max(day) FROM sales WHERE state = 'done'",
+                "SELECT day, rank() OVER (ORDER BY day), dense_rank() OVER (ORDER BY day) FROM sales ORDER BY day LIMIT 10",
+                "SELECT * FROM (SELECT buyer, sum(id) OVER (PARTITION BY buyer ORDER BY day) FROM sales) s WHERE buyer = 7 AND sum > 9",
+                "SELECT id FROM sales UNION ALL SELECT day FROM sales UNION ALL SELECT id FROM buyers ORDER BY 1 LIMIT 9 OFFSET 2",
+                "SELECT count(*) FROM buyers b WHERE NOT EXISTS (SELECT FROM sales WHERE buyer = b.id AND state = 'new')",
+                "UPDATE sales SET tags = tags || tags WHERE tenant = 0 AND code IN ('c20', 'c20001') RETURNING id, tags"
+            })
+    void readsFractionOfTable(String statement) {
+        comparison.compare(statement);
+        assertThat(comparison.getDifferences()).isEmpty();
+        assertThat(comparison.getDatabase().getChargedRowCount())
+                .isLessThan(statement.contains("NOT EXISTS") ? ROW_COUNT / 3 : ROW_COUNT / 15);
+    }
+}
