@@ -13,7 +13,7 @@ final class SqlStates {
     private static final Set<String> NORMAL_ABORTS =
             Set.of("40001", "40P01", OVERLOAD, DUPLICATE_REQUEST, REQUEST_ABORTED);
 
-    private static final Set<String> REFUSALS = Set.of("25006", "57P03");
+    private static final Set<String> REFUSALS = Set.of("25006", "57P03", "53100");
     /** A lost majority, and a shutdown. */
     private static final Set<String> INTERRUPTIONS = Set.of("40003", "57P01");
 
@@ -24,7 +24,7 @@ final class SqlStates {
         return sqlState == null || NORMAL_ABORTS.contains(sqlState);
     }
 
-    /** Returns whether this is the answer of a cut-off or recovering site. */
+    /** Returns whether this is the answer of a site that is cut off, recovering or out of disk space. */
     static boolean isRefusal(@Nullable String sqlState) {
         return sqlState != null && REFUSALS.contains(sqlState);
     }

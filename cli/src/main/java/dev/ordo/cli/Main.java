@@ -13,6 +13,7 @@ import dev.ordo.cli.recovery.VerifyCommand;
 import dev.ordo.cli.site.InitCommand;
 import dev.ordo.cli.site.ServerCommand;
 import dev.ordo.cli.site.StatusCommand;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,8 +25,9 @@ import picocli.CommandLine.ScopeType;
         description = "A fully replicated, serializable SQL database for wide-area networks.",
         version = "Ordo 0.1.0",
         mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             InitCommand.class,
             ServerCommand.class,
@@ -38,21 +40,28 @@ import picocli.CommandLine.ScopeType;
             BackupCommand.class,
             RestoreCommand.class,
             ImportCommand.class,
-            SiteCommand.class,
-        })
-public final class Main {
+            SiteCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
         // Files, logs and SQL results must not depend on the host's digits, calendar or case rules.
         Locale.setDefault(Locale.ROOT);
-        System.exit(createCommandLine().execute(arguments));
+        boolean isServer = arguments.length > 0 && arguments[0].equals("server");
+        System.exit(
+                (isServer ? createCommandLine(List.of(ServerCommand.class)) : createCommandLine()).execute(arguments));
     }
 
     /** Returns the parser of all commands. A usage error has exit code 2, and a command's exception exit code 1. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    /** Inspecting all commands takes half a second, which a restarting site would spend twice. */
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine root = new CommandLine(new Main());
+        subcommands.forEach(root::addSubcommand);
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((exception, _) -> ErrorReporter.reportUsageError(exception))
                 .setExecutionExceptionHandler(
                         (exception, commandLine, _) -> ErrorReporter.reportFailure(exception, commandLine));

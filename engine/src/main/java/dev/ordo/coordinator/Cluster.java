@@ -1,6 +1,7 @@
 package dev.ordo.coordinator;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an {@link Engine} needs from the other sites. All methods are thread-safe and return without blocking. */
 public interface Cluster {
@@ -25,6 +26,11 @@ public interface Cluster {
 
     /** Returns whether this site exchanges messages with a majority, even if the order is stalled. */
     boolean hasMajority();
+
+    /** Returns why the rows must not grow, or null if the disks have space. */
+    default @Nullable String findDiskShortage() {
+        return null;
+    }
 
     /** Reports that this site's state digest at seqno differs from a majority's. The engine has stopped serving. */
     void reportDivergence(long seqno);

@@ -100,6 +100,11 @@ public final class Engine implements AutoCloseable {
                 0);
     }
 
+    /** Prepares a shutdown, once the sessions have ended. */
+    public void detachClients() {
+        site.scheduler.schedule(site.attachments::detachAllClients, 0);
+    }
+
     public Connection openConnection(ClientContext client) {
         return new Connection(site, client);
     }

@@ -55,6 +55,7 @@ public final class Transaction {
     private final Connection connection;
     private final SiteServices site;
     private final ReadGate gate;
+    private final GrowthGate growthGate = new GrowthGate();
     private final OriginContext context;
     private TransactionOptions options;
 
@@ -211,6 +212,9 @@ public final class Transaction {
         QueryResult result = runGuarded(current, mode, () -> runStatement(statement, parameters, current));
         hasRunUpdate |=
                 isUpdate && result.isBuffered() && !result.getCommandTag().startsWith("SELECT");
+        if (isUpdate) {
+            growthGate.recordUpdate(result.isBuffered() ? result.getCommandTag() : "");
+        }
         if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
             String text = statement.getText();
             capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
@@ -231,6 +235,9 @@ public final class Transaction {
         RecordingTransaction current = enterStatement(isUpdate, mode);
         T result = runGuarded(current, mode, () -> operation.run(current, context));
         hasRunUpdate |= isUpdate;
+        if (isUpdate) {
+            growthGate.recordUpdate("");
+        }
         current.endStep(null);
         return result;
     }
@@ -288,6 +295,7 @@ public final class Transaction {
         CompletableFuture<Long> outcome;
         try {
 
+            growthGate.checkCommit(site.cluster);
             // Replay finds the role by its name, which may denote another role by now.
             connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
             closeRemainders();

@@ -164,6 +164,7 @@ final class VirtualCluster {
 
         long wallClockOffsetMicros;
         long divergedSeqno;
+        String diskShortage;
         long sentPeerMessageCount;
 
         private final ArrayDeque<byte[]> blockedPayloads = new ArrayDeque<>();
@@ -296,6 +297,11 @@ final class VirtualCluster {
         @Override
         public boolean hasMajority() {
             return !isInboundBlocked && !isOutboundBlocked;
+        }
+
+        @Override
+        public String findDiskShortage() {
+            return diskShortage;
         }
 
         @Override

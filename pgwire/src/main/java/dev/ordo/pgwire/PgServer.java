@@ -15,6 +15,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -23,6 +26,9 @@ public final class PgServer implements AutoCloseable {
     private static final int LISTEN_BACKLOG = 4096;
     private static final WriteBufferWaterMark WRITE_WATER_MARK = new WriteBufferWaterMark(64 << 10, 256 << 10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Sessions end one by one, so that a pool keeps most of its connections while it opens new ones elsewhere. */
+    private static final Duration DRAIN_INTERVAL = Duration.ofMillis(15);
 
     private final EventLoopGroup eventLoops;
     private final EventLoopMonitor eventLoopMonitor;
@@ -106,7 +112,12 @@ public final class PgServer implements AutoCloseable {
      */
     public void drain(Duration timeout) {
         listener.close().awaitUninterruptibly();
-        state.beginDrain().forEach(SessionHandler::notifyDrain);
+        List<SessionHandler> sessions = new ArrayList<>(state.beginDrain());
+        Collections.shuffle(sessions);
+        long intervalNanos = Math.min(DRAIN_INTERVAL.toNanos(), timeout.toNanos() / 2 / Math.max(1, sessions.size()));
+        for (int index = 0; index < sessions.size(); index++) {
+            var _ = eventLoops.schedule(sessions.get(index)::notifyDrain, index * intervalNanos, TimeUnit.NANOSECONDS);
+        }
         awaitNoSessions(timeout);
     }
 

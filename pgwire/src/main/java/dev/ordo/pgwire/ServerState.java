@@ -93,10 +93,6 @@ final class ServerState {
         return sessionsByProcessId.size();
     }
 
-    boolean isDraining() {
-        return isDraining;
-    }
-
     /** Refuses new sessions from now on, and returns the open ones. */
     synchronized List<SessionHandler> beginDrain() {
         isDraining = true;

@@ -41,6 +41,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     private final int processId;
     private final int secretKey = RANDOM.nextInt();
     private State state = State.READY;
+    private volatile boolean isDraining;
     private boolean isReadingPaused;
 
     private long idleDeadlineNanos;
@@ -92,8 +93,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         });
     }
 
-    /** Makes an idle session notice that the server is draining. Thread-safe. */
+    /** Ends the session as soon as it is idle. Thread-safe. */
     void notifyDrain() {
+        isDraining = true;
         channel.eventLoop().execute(this::processInput);
     }
 
@@ -158,7 +160,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private void awaitInput() {
         sendOutput();
-        if (server.isDraining() && session.isIdle()) {
+        if (isDraining && session.isIdle()) {
             throw new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
         }
         if (!channel.isWritable()) {

@@ -65,12 +65,16 @@ final class SegmentPool {
         spareFiles.add(file);
     }
 
-    /** Deletes excess spare files, or creates missing ones. */
-    void adjustSpareFiles() throws IOException {
-        while (spareFiles.size() > MAX_SPARE_COUNT) {
+    long getSpareBytes() {
+        return (long) spareFiles.size() * segmentBytes;
+    }
+
+    /** Deletes excess spare files, or creates missing ones. A full disk keeps one, and creates none. */
+    void adjustSpareFiles(boolean isDiskFull) throws IOException {
+        while (spareFiles.size() > (isDiskFull ? 1 : MAX_SPARE_COUNT)) {
             Files.deleteIfExists(takeFile());
         }
-        for (int count = spareFiles.size(); count < MIN_SPARE_COUNT; count++) {
+        for (int count = spareFiles.size(); !isDiskFull && count < MIN_SPARE_COUNT; count++) {
             Path file = getFile(directory, lastFileId.incrementAndGet());
             try {
                 fillWithZeros(file);

@@ -261,8 +261,13 @@ public final class SegmentedLog implements Closeable {
     }
 
     /** Prepares files for the next segments, and deletes excess ones. It is slow, so call it off the writer's thread. */
-    public void adjustSpareFiles() throws IOException {
-        pool.adjustSpareFiles();
+    public void adjustSpareFiles(boolean isDiskFull) throws IOException {
+        pool.adjustSpareFiles(isDiskFull);
+    }
+
+    /** Returns the disk space of the spare files, approximately. */
+    public long getSpareBytes() {
+        return pool.getSpareBytes();
     }
 
     /** Closes the current segment. Records since the last {@link #sync} may be lost. */

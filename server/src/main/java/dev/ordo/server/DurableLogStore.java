@@ -53,6 +53,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final Path voteFile;
     private final LogWatermark watermark;
     private final long retentionBytes;
+    private final DiskSpaceMonitor diskSpace;
     private final LongSupplier removableSeqno;
     private final Supplier<Optional<String>> storeFailure;
     private final Consumer<Consumer<Broadcast>> broadcast;
@@ -82,6 +83,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             Path voteFile,
             LogWatermark watermark,
             long retentionBytes,
+            DiskSpaceMonitor diskSpace,
             LongSupplier removableSeqno,
             Supplier<Optional<String>> storeFailure,
             Consumer<Consumer<Broadcast>> broadcast,
@@ -91,6 +93,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.voteFile = voteFile;
         this.watermark = watermark;
         this.retentionBytes = retentionBytes;
+        this.diskSpace = diskSpace;
         this.removableSeqno = removableSeqno;
         this.storeFailure = storeFailure;
         this.broadcast = broadcast;
@@ -183,6 +186,9 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                     if (System.nanoTime() - nextTrimNanos >= 0) {
                         nextTrimNanos = System.nanoTime() + TRIM_INTERVAL.toNanos();
                         trimLog();
+                        if (diskSpace.releasesLogSpace()) {
+                            preparedSizeBytes = -1;
+                        }
                     }
                 } catch (IOException exception) {
                     recordWriteFailure(exception);
@@ -254,7 +260,8 @@ final class DurableLogStore implements LogStore, AutoCloseable {
 
     private void trimLog() throws IOException {
         boolean holdsDamage = damagedSeqno.get() >= log.getFirstSeqno();
-        if (log.trimPrefix(removableSeqno.getAsLong(), holdsDamage ? 0 : retentionBytes)) {
+        if (log.trimPrefix(
+                removableSeqno.getAsLong(), holdsDamage || diskSpace.releasesLogSpace() ? 0 : retentionBytes)) {
             long firstSeqno = log.getFirstSeqno();
             broadcast.accept(core -> core.handleLogTrimmed(firstSeqno));
         }
@@ -270,7 +277,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private void adjustSpareFiles() {
         try {
             if (!isClosed) {
-                log.adjustSpareFiles();
+                log.adjustSpareFiles(diskSpace.releasesLogSpace());
             }
         } catch (IOException exception) {
             LOGGER.warn("Cannot preallocate a log segment: {}", exception.toString());

@@ -25,6 +25,7 @@ import dev.ordo.storage.StoreOptions;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import dev.ordo.transaction.EngineStatistics;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -44,6 +45,9 @@ final class Site implements SiteMonitor.Source {
     private static final int HOT_ROW_COUNT = 10;
     private static final int MIN_RETAINED_SEGMENTS = 4;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Lets the detach messages commit, and the commits before them get this site's progress reports. */
+    private static final Duration DETACH_DELAY = Duration.ofMillis(500);
 
     private final RocksStore store;
     private final ProtocolThread protocolThread;
@@ -70,13 +74,17 @@ final class Site implements SiteMonitor.Source {
             Consumer<String> restartRequester,
             Closer closer)
             throws IOException {
+        long retentionBytes = configuration.get(Setting.LOG_RETENTION);
+        SegmentedLog log = SegmentedLog.open(
+                directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
+        File dataDirectory = directory.getPath().toFile();
+        if (DiskSpaceMonitor.isCritical(dataDirectory.getUsableSpace(), dataDirectory.getTotalSpace())) {
+            log.adjustSpareFiles(true);
+        }
         store = RocksStore.open(
                 new StoreDirectories(directory.getPath()).prepareStore(),
                 StoreOptions.createDefault(configuration.getBlockCacheBytes()));
         closer.register(store::close);
-        long retentionBytes = configuration.get(Setting.LOG_RETENTION);
-        SegmentedLog log = SegmentedLog.open(
-                directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
         LogRecovery logRecovery = LogRecovery.recoverLog(
                 log, directory, readAppliedState(store), ClusterInitializer.createMembership(configuration.getSites()));
 
@@ -86,11 +94,13 @@ final class Site implements SiteMonitor.Source {
         closer.register(protocolThread::close);
         network = new PeerNetwork(configuration, protocolThread);
         closer.register(network::close);
+        DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(configuration.getSiteId());
         logStore = new DurableLogStore(
                 log,
                 directory.getVoteFile(),
                 watermark,
                 retentionBytes,
+                diskSpace,
                 this::getRemovableSeqno,
                 () -> Optional.ofNullable(storeFailure).or(store::getWriteFailure),
                 protocolThread::postDiskEvent,
@@ -104,6 +114,7 @@ final class Site implements SiteMonitor.Source {
                 network,
                 monitor,
                 metrics,
+                diskSpace,
                 this::handleDivergence,
                 restartRequester);
         recovery = new Recovery(configuration, store, network.getTransport(), cluster);
@@ -148,6 +159,8 @@ final class Site implements SiteMonitor.Source {
             network.getTransport().flush();
         });
         logStore.start();
+        closer.register(new DiskSpaceTasks(
+                diskSpace, dataDirectory, log, store, network, protocolThread::getStatus, threads)::close);
         network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
         network.start();
         engine.start();
@@ -275,9 +288,13 @@ final class Site implements SiteMonitor.Source {
         while (isHandoverPending(protocolThread.getStatus())) {
             if (System.nanoTime() - handoverDeadlineNanos > 0) {
                 LOGGER.warn("No other site took over as sequencer within {} s", HANDOVER_TIMEOUT.toSeconds());
-                return;
+                break;
             }
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        }
+        if (engine.isCurrent()) {
+            engine.detachClients();
+            Uninterruptibles.sleepUninterruptibly(DETACH_DELAY);
         }
     }
 

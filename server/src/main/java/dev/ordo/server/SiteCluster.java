@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the requests of the engine and of recovery to the protocol thread, and times this site's submissions. */
 final class SiteCluster implements Cluster, RecoveryHost {
@@ -25,6 +26,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
     private final PeerNetwork network;
     private final SiteMonitor monitor;
     private final SiteMetrics metrics;
+    private final DiskSpaceMonitor diskSpace;
     private final LongConsumer divergenceHandler;
     private final Consumer<String> restartRequester;
     /** When the latest payloads were submitted, by their counter. */
@@ -39,6 +41,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
             PeerNetwork network,
             SiteMonitor monitor,
             SiteMetrics metrics,
+            DiskSpaceMonitor diskSpace,
             LongConsumer divergenceHandler,
             Consumer<String> restartRequester) {
         this.siteId = siteId;
@@ -46,6 +49,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
         this.network = network;
         this.monitor = monitor;
         this.metrics = metrics;
+        this.diskSpace = diskSpace;
         this.divergenceHandler = divergenceHandler;
         this.restartRequester = restartRequester;
     }
@@ -99,6 +103,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     @Override
     public boolean hasMajority() {
         return protocolThread.getStatus().hasMajority();
+    }
+
+    @Override
+    public @Nullable String findDiskShortage() {
+        return diskSpace.getShortage();
     }
 
     @Override

@@ -64,6 +64,7 @@ final class SiteMonitor implements AutoCloseable {
     private final SystemScheduler reportThread;
     private final SystemScheduler loggerThread;
     private final Map<Integer, ReceivedReport> reports = new ConcurrentHashMap<>();
+    private final ReadinessGate readiness = new ReadinessGate();
     private volatile boolean isDraining;
     // The next two belong to the logger thread.
     private SiteState loggedState = SiteState.STARTING;
@@ -87,6 +88,18 @@ final class SiteMonitor implements AutoCloseable {
         network.setTopicHandler(PeerNetwork.REPORT_TOPIC, this::storeReport);
         reportThread.schedule(() -> sendReports(source.collectMeasurements(), System.nanoTime() - 1), 0);
         loggerThread.schedule(this::logChanges, 0);
+        reportThread.schedule(this::sampleReadiness, 0);
+    }
+
+    private void sampleReadiness() {
+        EngineStatistics engine = source.getEngineStatistics();
+        readiness.recordSample(
+                engine.isCurrent(),
+                engine.appliedSeqno(),
+                source.getBroadcastStatus().clusterStableSeqno());
+        if (!readiness.isOpen()) {
+            reportThread.schedule(this::sampleReadiness, CHANGE_CHECK_INTERVAL_NANOS);
+        }
     }
 
     void markDraining() {
@@ -123,7 +136,10 @@ final class SiteMonitor implements AutoCloseable {
         if (!status.hasMajority() && (state == SiteState.ACTIVE || state == SiteState.REJOINING)) {
             return SiteState.CUT_OFF;
         }
-        return state == SiteState.ACTIVE && !source.getEngineStatistics().isCurrent() ? SiteState.CATCHING_UP : state;
+        return state == SiteState.ACTIVE
+                        && !(readiness.isOpen() && source.getEngineStatistics().isCurrent())
+                ? SiteState.CATCHING_UP
+                : state;
     }
 
     private static SiteState getProtocolState(Participation participation, boolean isDiskStalled) {

@@ -6,12 +6,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.Principal;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
 
@@ -25,17 +25,18 @@ public final class PeerSecurity {
 
     /** Loads the PEM files. */
     public PeerSecurity(UUID clusterId, Path authorityCertificate, Path siteCertificate, Path siteKey)
-            throws SSLException {
+            throws IOException {
+        SiteCredentials credentials = SiteCredentials.read(siteCertificate, siteKey);
         this.clusterId = clusterId;
         File authority = authorityCertificate.toFile();
         dialerContext = SslContextBuilder.forClient()
-                .keyManager(siteCertificate.toFile(), siteKey.toFile())
+                .keyManager(credentials.key(), credentials.chain())
                 .trustManager(authority)
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3")
                 .ciphers(CIPHERS)
                 .build();
-        acceptorContext = SslContextBuilder.forServer(siteCertificate.toFile(), siteKey.toFile())
+        acceptorContext = SslContextBuilder.forServer(credentials.key(), credentials.chain())
                 .trustManager(authority)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols("TLSv1.3")

@@ -187,7 +187,7 @@ class SegmentedLogTest {
             for (long seqno = 1; seqno < 60_000; seqno += 1_000) {
                 appendRecords(log, seqno, 1_000);
                 log.trimPrefix(seqno, 3L * SEGMENT_BYTES);
-                log.adjustSpareFiles();
+                log.adjustSpareFiles(false);
             }
         }
         assertThat(listFiles()).hasSizeLessThanOrEqualTo(8).noneMatch(file -> file.endsWith("segment-9"));

@@ -43,6 +43,7 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     final RocksDB db;
+    final DeletedRanges deletedRanges = new DeletedRanges();
     private final Path directory;
     private final RocksResources resources = new RocksResources();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -116,6 +117,7 @@ final class RocksDatabase implements AutoCloseable {
         try (WriteBatch batch = new WriteBatch()) {
             for (RangeDeletion deletion : generation.getRangeDeletions()) {
                 batch.deleteRange(deletion.from(), deletion.to());
+                deletedRanges.addDeletion(deletion);
             }
             for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
                 VersionedValue row = node.getNewest().row();

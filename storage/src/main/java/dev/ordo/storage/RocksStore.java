@@ -3,6 +3,7 @@ package dev.ordo.storage;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -135,6 +136,18 @@ public final class RocksStore implements Store {
             keepOpen.close();
         }
         return StoreFiles.readSeqno(checkpointDirectory);
+    }
+
+    /** Frees the disk space of the ranges that were deleted lately, and waits for that. */
+    public void compactDeletedRanges() {
+        RocksDatabase database = context.database();
+        for (RangeDeletion deletion; (deletion = database.deletedRanges.pollDeletion()) != null; ) {
+            try (Snapshot _ = acquireSnapshot()) {
+                database.db.compactRange(deletion.from(), deletion.to());
+            } catch (RocksDBException e) {
+                throw database.createFailure("compact", e);
+            }
+        }
     }
 
     public StoreStatistics getStatistics() {

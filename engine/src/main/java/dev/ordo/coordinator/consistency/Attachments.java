@@ -248,6 +248,12 @@ public final class Attachments {
         }
     }
 
+    /** Detaches every client, so that its commits at other sites do not wait for the end of this site's lease. */
+    public void detachAllClients() {
+        localClients.values().forEach(client -> client.isUsed = false);
+        detachIdleClients();
+    }
+
     private void detachIdleClients() {
         for (LocalClient client : localClients.values()) {
             if (client.isUsed) {

@@ -1,0 +1,93 @@
+package dev.ordo.server;
+
+import dev.ordo.broadcast.Configuration;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops the growth of the rows before the disks are full, so that the order keeps running for leases, deletions and backups.
+ * It has no clock, thread or I/O of its own. One thread calls {@link #update}; the other methods are thread-safe.
+ */
+final class DiskSpaceMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpaceMonitor.class);
+    private static final long MAX_RESERVE_BYTES = 1L << 30;
+    private static final long PEER_REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final int siteId;
+    private final Map<Integer, Long> shortageReportNanos = new ConcurrentHashMap<>();
+    private long logBytesBeforeRelease;
+    private volatile boolean isLow;
+    private volatile boolean releasesLogSpace;
+    private volatile @Nullable String shortage;
+
+    DiskSpaceMonitor(int siteId) {
+        this.siteId = siteId;
+    }
+
+    void update(long freeBytes, long totalBytes, long logBytes, Configuration configuration, long nowNanos) {
+        long reserveBytes = computeReserveBytes(totalBytes);
+        // The log takes back what it has released as soon as updates resume.
+        long requiredBytes = reserveBytes + (releasesLogSpace ? Math.max(0, logBytesBeforeRelease - logBytes) : 0);
+        if (isLow != (freeBytes < requiredBytes)) {
+            isLow = freeBytes < requiredBytes;
+            LOGGER.warn(
+                    "The disk {}: freeBytes={}, requiredBytes={}",
+                    isLow ? "is nearly full" : "has space again",
+                    freeBytes,
+                    requiredBytes);
+        }
+        if (!isLow) {
+            releasesLogSpace = false;
+        } else if (!releasesLogSpace && isCritical(freeBytes, totalBytes)) {
+            logBytesBeforeRelease = logBytes;
+            releasesLogSpace = true;
+        }
+        shortage = isLow
+                ? "the disk of site %d is nearly full: freeBytes=%d, requiredBytes=%d"
+                        .formatted(siteId, freeBytes, requiredBytes)
+                : findPeerShortage(configuration, nowNanos);
+    }
+
+    /** Returns whether so little is free that the log should give up its retained and spare segments. */
+    static boolean isCritical(long freeBytes, long totalBytes) {
+        return freeBytes < computeReserveBytes(totalBytes) / 2;
+    }
+
+    void handlePeerShortage(int peerId, long nowNanos) {
+        shortageReportNanos.put(peerId, nowNanos);
+    }
+
+    boolean isLow() {
+        return isLow;
+    }
+
+    boolean releasesLogSpace() {
+        return releasesLogSpace;
+    }
+
+    /** Returns why the rows must not grow, or null. */
+    @Nullable
+    String getShortage() {
+        return shortage;
+    }
+
+    private static long computeReserveBytes(long totalBytes) {
+        return Math.min(MAX_RESERVE_BYTES, totalBytes / 4);
+    }
+
+    private @Nullable String findPeerShortage(Configuration configuration, long nowNanos) {
+        shortageReportNanos.values().removeIf(reportNanos -> nowNanos - reportNanos > PEER_REPORT_LIFETIME_NANOS);
+        List<Integer> voterIds = configuration.sites().stream()
+                .filter(Configuration.Site::isVoter)
+                .map(Configuration.Site::id)
+                .toList();
+        List<Integer> lowIds =
+                voterIds.stream().filter(shortageReportNanos::containsKey).toList();
+        return 2 * lowIds.size() >= voterIds.size() ? "the disks of sites %s are nearly full".formatted(lowIds) : null;
+    }
+}
