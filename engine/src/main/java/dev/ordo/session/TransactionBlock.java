@@ -247,6 +247,10 @@ final class TransactionBlock {
             if (transaction.hasWrites()) {
                 context.tracker.beginCommit();
             }
+            CompletableFuture<Void> preparation = transaction.prepareCommit(mode);
+            if (!preparation.isDone()) {
+                return new Suspension.Completion(preparation);
+            }
             outcome = transaction.commit(mode);
         }
         if (!outcome.isDone()) {

@@ -13,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Certifier {
     private final StoreWriter state;
+    private @Nullable ChangedKeys changedKeys;
 
     Certifier(StoreWriter state) {
         this.state = state;
+    }
+
+    /** Forgets the change logs that the previous transaction has read. */
+    void beginTransaction() {
+        changedKeys = null;
     }
 
     /** Returns the first of reads whose result has changed since snapshotSeqno, or null. */
@@ -23,6 +29,12 @@ final class Certifier {
     Read findChangedRead(List<Read> reads, long snapshotSeqno) {
         for (int i = 0; i < reads.size(); i++) {
             Read read = reads.get(i);
+            if (read.kind() == Read.Kind.WATCHED_RANGE) {
+                changedKeys = changedKeys != null ? changedKeys : new ChangedKeys(state, ReadMode.BLOCKING);
+                if (!changedKeys.isUnchanged(read)) {
+                    return read;
+                }
+            }
             boolean mayHaveChanged = read.kind() == Read.Kind.RANGE
                     ? state.mayHaveChanged(read.key(), read.end(), snapshotSeqno)
                     : read.isPointRead() && state.mayHaveChanged(read.key(), snapshotSeqno);

@@ -92,6 +92,11 @@ public sealed interface Message {
     /** Adds a statement to the {@link StatementDictionary}. */
     record Define(StatementDefinition definition) implements Message {}
 
+    /** Starts or renews the change log of a table or index. See {@link TableWatches}. */
+    record WatchTable(int storageId) implements Message {
+        public static final int MIN_CLUSTER_VERSION = 3;
+    }
+
     /** Turns replay on or off. */
     record SetReplay(boolean isEnabled) implements Message {}
 

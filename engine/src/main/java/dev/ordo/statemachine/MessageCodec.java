@@ -39,6 +39,7 @@ public final class MessageCodec {
     private static final int REQUEST_PROGRESS = 16;
     private static final int ACQUIRE_LOCK = 24;
     private static final int RELEASE_LOCKS = 25;
+    private static final int WATCH_TABLE = 32;
 
     private static final int HAS_REQUEST_KEY = 1;
     private static final int HAS_GUARDS = 2;
@@ -106,6 +107,7 @@ public final class MessageCodec {
             case Message.Lease lease -> encodeLease(lease, out.writeByte(LEASE));
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
             case Message.RequestProgress _ -> out.writeByte(REQUEST_PROGRESS);
+            case Message.WatchTable watch -> out.writeByte(WATCH_TABLE).writeVarInt(watch.storageId());
             case Message.Barrier _ -> out.writeByte(BARRIER);
             case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
             case Message.Detach detach ->
@@ -149,6 +151,7 @@ public final class MessageCodec {
             case LEASE -> decodeLease(in);
             case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
             case REQUEST_PROGRESS -> new Message.RequestProgress();
+            case WATCH_TABLE -> new Message.WatchTable(in.readVarInt());
             case BARRIER -> new Message.Barrier();
             case ATTACH -> new Message.Attach(in.readString());
             case DETACH -> new Message.Detach(in.readString(), in.readVarLong());

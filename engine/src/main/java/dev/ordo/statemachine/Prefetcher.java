@@ -41,6 +41,8 @@ final class Prefetcher {
                 for (Read read : step.reads()) {
                     if (read.isPointRead()) {
                         store.prefetch(read.key());
+                    } else if (read.candidateKeys() != null) {
+                        read.candidateKeys().forEach(store::prefetch);
                     }
                 }
             }
@@ -58,6 +60,7 @@ final class Prefetcher {
 
     private boolean needsPrefetch(Message.Commit commit, Step step, long seqno) {
         return seqno - commit.snapshotSeqno() > OLD_SNAPSHOT_ENTRY_COUNT
+                || step.findFilteredRange() != null
                 || (step.invocation() != null && step.reads().size() > MIN_READ_COUNT && hasConflicted(step.reads()));
     }
 

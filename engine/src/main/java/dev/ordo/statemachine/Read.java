@@ -8,7 +8,9 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,20 @@ import org.jspecify.annotations.Nullable;
  * @param key the key, or the inclusive start of a range
  * @param end the exclusive end of a range; null for the other kinds
  * @param rowCount the number of rows that the snapshot holds in a range
+ * @param validatedSeqno for a watched range, the seqno through which the origin has accounted for its changes
+ * @param candidateKeys for a filtered scan, the keys that may satisfy its condition: those that did, and those that have
+ *     changed through validatedSeqno. Otherwise null
  */
-public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) {
+public record Read(
+        Kind kind,
+        byte[] key,
+        byte @Nullable [] end,
+        long rowCount,
+        long validatedSeqno,
+        @Nullable List<byte[]> candidateKeys) {
+    /** The rowCount of a watched range in which the origin has found a change. */
+    public static final long CHANGED = -1;
+
     /** What the transaction observed. The declaration order is part of the message format. */
     public enum Kind {
         /** The value of a row. */
@@ -34,10 +48,16 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
         /** All rows of a range. */
         RANGE,
         /** Nothing: the transaction claimed the row with SKIP LOCKED, which other sites take into account. */
-        CLAIM
+        CLAIM,
+        /** All rows of a range that is certified by the change log of {@link TableWatches}. */
+        WATCHED_RANGE
     }
 
     private static final Kind[] KINDS = Kind.values();
+
+    public Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) {
+        this(kind, key, end, rowCount, 0, null);
+    }
 
     /** Creates a read of any kind but {@link Kind#RANGE}. */
     public static Read ofKey(Kind kind, byte[] key) {
@@ -82,6 +102,7 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
             case PRESENT -> state.get(key, mode) != null;
             case OWN_WRITE, OWN_PRESENT, CLAIM -> true;
             case RANGE -> isRangeUnchanged(state, snapshotSeqno, mode);
+            case WATCHED_RANGE -> new ChangedKeys(state, mode).isUnchanged(this);
         };
     }
 
@@ -103,6 +124,13 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
         out.writeVarLong((long) key.length << 3 | kind.ordinal()).writeBytes(key);
         if (kind == Kind.RANGE) {
             out.writeSizedBytes(Objects.requireNonNull(end)).writeVarLong(rowCount);
+        } else if (kind == Kind.WATCHED_RANGE) {
+            out.writeSizedBytes(Objects.requireNonNull(end)).writeSignedVarLong(rowCount);
+            out.writeVarLong(validatedSeqno).writeBoolean(candidateKeys != null);
+            if (candidateKeys != null) {
+                out.writeVarInt(candidateKeys.size());
+                candidateKeys.forEach(out::writeSizedBytes);
+            }
         }
     }
 
@@ -110,6 +138,19 @@ public record Read(Kind kind, byte[] key, byte @Nullable [] end, long rowCount) 
         int header = in.readVarInt();
         Kind kind = KINDS[header & 7];
         byte[] key = in.readBytes(header >>> 3);
+        if (kind == Kind.WATCHED_RANGE) {
+            return new Read(
+                    kind,
+                    key,
+                    in.readSizedBytes(),
+                    in.readSignedVarLong(),
+                    in.readVarLong(),
+                    in.readBoolean()
+                            ? Stream.generate(in::readSizedBytes)
+                                    .limit(in.readVarInt())
+                                    .toList()
+                            : null);
+        }
         return kind == Kind.RANGE ? new Read(kind, key, in.readSizedBytes(), in.readVarLong()) : ofKey(kind, key);
     }
 }

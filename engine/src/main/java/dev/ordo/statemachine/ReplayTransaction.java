@@ -1,8 +1,13 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,8 @@ final class ReplayTransaction extends BufferedTransaction {
 
     private final Message.Commit commit;
     private final ReplayContext context;
+    private final StoreReader state;
+    private @Nullable Step step;
     private @Nullable Set<byte[]> residentKeys;
     private int readCount;
     private long readByteCount;
@@ -35,6 +42,11 @@ final class ReplayTransaction extends BufferedTransaction {
         super(state, mode);
         this.commit = commit;
         this.context = context;
+        this.state = state;
+    }
+
+    void beginStep(Step replayedStep) {
+        step = replayedStep;
     }
 
     /** Closes the cursors that a failed statement has left open, without a charge that could throw. */
@@ -62,7 +74,7 @@ final class ReplayTransaction extends BufferedTransaction {
         }
         if (residentKeys == null) {
             Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-            commit.steps().forEach(step -> step.reads().forEach(read -> keys.add(read.key())));
+            commit.steps().forEach(each -> each.reads().forEach(read -> keys.add(read.key())));
             residentKeys = keys;
         }
         return residentKeys.add(key) ? DISK_READ_COST : READ_COST;
@@ -86,5 +98,74 @@ final class ReplayTransaction extends BufferedTransaction {
             throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
         }
         context.chargeCost(WRITE_COST + write.getByteCount() * BYTE_COST);
+    }
+
+    /** Omits the rows that failed the condition in the first execution and have not changed. */
+    @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
+        Read range = Objects.requireNonNull(step).findFilteredRange();
+        if (range == null
+                || !Arrays.equals(range.key(), start)
+                || !Arrays.equals(range.end(), end)
+                || !isCatalogUnchanged()) {
+            return scan(start, end, reverse);
+        }
+        ChangedKeys log = new ChangedKeys(state, getReadMode());
+        Set<byte[]> changedKeys = log.findKeys(range, range.validatedSeqno());
+        context.chargeCost((log.getExaminedKeyCount() + getWriteCount()) * PASSED_ROW_COST);
+        if (changedKeys == null) {
+            throw new ReplayContext.Abort(
+                    "the concurrent changes of the table exceed maxKeyCount=" + ChangedKeys.MAX_KEY_COUNT);
+        }
+        TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        keys.addAll(Objects.requireNonNull(range.candidateKeys()));
+        keys.addAll(changedKeys);
+        getWrites(0, getWriteCount()).forEach(write -> keys.add(write.key()));
+        NavigableSet<byte[]> keysInRange = keys.subSet(start, true, end, false);
+        context.chargeCost(keysInRange.size() * READ_COST);
+        return new KeyListCursor(reverse ? keysInRange.descendingIterator() : keysInRange.iterator());
+    }
+
+    private boolean isCatalogUnchanged() {
+        return Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey())
+                .isUnchanged(state, commit.snapshotSeqno(), getReadMode());
+    }
+
+    /** Returns the rows that exist among the given keys. */
+    private final class KeyListCursor implements KeyValueCursor {
+        private final Iterator<byte[]> keys;
+        private byte[] key = {};
+        private byte[] value = {};
+
+        KeyListCursor(Iterator<byte[]> keys) {
+            this.keys = keys;
+        }
+
+        @Override
+        public boolean next() {
+            while (keys.hasNext()) {
+                key = keys.next();
+                byte[] found = getUnrecorded(key);
+                if (found != null) {
+                    checkValueRead(found.length);
+                    value = found;
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        @Override
+        public byte[] getKey() {
+            return key;
+        }
+
+        @Override
+        public byte[] getValue() {
+            return value;
+        }
+
+        @Override
+        public void close() {}
     }
 }

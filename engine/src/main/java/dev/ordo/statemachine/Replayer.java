@@ -139,7 +139,10 @@ public final class Replayer {
         for (Step step : commit.steps()) {
             Invocation invocation = step.invocation();
             StatementDefinition definition = invocation == null ? null : findDefinition(invocation);
-            if (invocation == null || definition == null || invocation.hasUnrecordedReads()) {
+            if (invocation == null
+                    || definition == null
+                    || invocation.hasUnrecordedReads()
+                    || step.findFilteredRange() != null) {
                 step.writes().forEach(execution.transaction::append);
                 continue;
             }
@@ -213,6 +216,9 @@ public final class Replayer {
                     throw new ReplayContext.Abort("the statement that read it cannot be replayed");
                 }
                 int firstWriteIndex = transaction.getWriteCount();
+                if (transaction instanceof ReplayTransaction replayed) {
+                    replayed.beginStep(step);
+                }
                 results[index] = executeStep(invocation);
                 if (index + 1 < steps.size()) {
                     addRewrittenKeys(step.writes());
@@ -240,7 +246,7 @@ public final class Replayer {
                 boolean isAffected = switch (read.kind()) {
                     case VALUE, ABSENT, OWN_WRITE -> rewrittenKeys.contains(read.key());
                     case PRESENT, OWN_PRESENT -> rewrittenKeys.contains(read.key()) && !transaction.exists(read.key());
-                    case RANGE -> {
+                    case RANGE, WATCHED_RANGE -> {
                         byte[] key = rewrittenKeys.ceiling(read.key());
                         yield key != null && Arrays.compareUnsigned(key, read.end()) < 0;
                     }

@@ -38,6 +38,7 @@ public final class StateMachine {
     private final StatementDictionary dictionary;
     private final Replayer replayer;
     private final AdvisoryLockTable locks;
+    private final TableWatches watches;
     private final TransactionProcessor transactions;
     private boolean hasUnpublishedEntries;
 
@@ -56,7 +57,8 @@ public final class StateMachine {
         this.dictionary = new StatementDictionary(writer);
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
         this.locks = new AdvisoryLockTable(writer);
-        this.transactions = new TransactionProcessor(writer, record, locks, replayer, isOracleEnabled);
+        this.watches = new TableWatches(writer);
+        this.transactions = new TransactionProcessor(writer, record, locks, watches, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -145,6 +147,7 @@ public final class StateMachine {
         Configuration previousConfiguration = getOrderState().getConfiguration();
         getOrderState().apply(entry.getEntry());
         writer.beginEntry(entry.getSeqno());
+        watches.beginEntry(entry.getSeqno());
         hasUnpublishedEntries = true;
         record.digest = Hashes.chain(Hashes.chain(record.digest, entry.getSeqno()), entry.getPayloadHash());
         switch (entry.getEntry().body()) {
@@ -219,6 +222,7 @@ public final class StateMachine {
             case Message.Detach detach -> {
                 return new Outcome.Answer(AttachmentTable.detach(writer, originSiteId, detach));
             }
+            case Message.WatchTable watch -> watches.watchTable(watch.storageId(), record.getOrderedTimeMillis());
             case Message.Attach attach -> AttachmentTable.attach(writer, originSiteId, attach);
             case Message.Chunk chunk -> ChunkTable.store(writer, originSiteId, chunk);
             case Message.DiscardChunks discard -> ChunkTable.discardGroup(writer, originSiteId, discard.groupId());
@@ -237,6 +241,7 @@ public final class StateMachine {
     private Outcome applyLease(int originSiteId, Message.Lease lease) {
         record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
         RequestTable.expire(writer, record);
+        watches.expireWatches(record.getOrderedTimeMillis());
         if (lease.isStarting()) {
             AttachmentTable.detachAll(writer, originSiteId);
         }

@@ -12,6 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param invocation null if the step cannot be executed again, so that a change of its reads aborts the transaction
  */
 public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write> writes) {
+    /** Returns the watched range of which replay need read only the candidates and the changed rows, or null. */
+    @Nullable
+    Read findFilteredRange() {
+        for (int i = 0; i < reads.size(); i++) {
+            Read read = reads.get(i);
+            if (read.kind() == Read.Kind.WATCHED_RANGE && read.candidateKeys() != null) {
+                return read;
+            }
+        }
+        return null;
+    }
+
     void encode(ByteWriter out) {
         out.writeBoolean(invocation != null);
         if (invocation != null) {

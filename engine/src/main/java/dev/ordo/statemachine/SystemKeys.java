@@ -12,6 +12,8 @@ final class SystemKeys {
     static final char REQUEST_FILTER = 'F';
     static final char ADVISORY_LOCK = 'L';
     static final char REQUEST = 'R';
+    static final char TABLE_WATCH = 'W';
+    static final char CHANGE_LOG = 'X';
 
     static final byte[] ORDER_STATE = begin('O').toByteArray();
     static final byte[] CLUSTER_RECORD = begin('V').toByteArray();

@@ -11,6 +11,7 @@ final class TransactionProcessor {
     private final StoreWriter writer;
     private final ClusterRecord record;
     private final AdvisoryLockTable locks;
+    private final TableWatches watches;
     private final Certifier certifier;
     private final Replayer replayer;
     private final boolean isOracleEnabled;
@@ -20,11 +21,13 @@ final class TransactionProcessor {
             StoreWriter writer,
             ClusterRecord record,
             AdvisoryLockTable locks,
+            TableWatches watches,
             Replayer replayer,
             boolean isOracleEnabled) {
         this.writer = writer;
         this.record = record;
         this.locks = locks;
+        this.watches = watches;
         this.certifier = new Certifier(writer);
         this.replayer = replayer;
         this.isOracleEnabled = isOracleEnabled;
@@ -35,6 +38,7 @@ final class TransactionProcessor {
     }
 
     Outcome process(int originSiteId, Message.Commit commit) {
+        certifier.beginTransaction();
         List<byte[]> chunks = commit.chunkCount() == 0 ? List.of() : ChunkTable.take(writer, originSiteId, commit);
         SqlException refusal = RequestTable.findRefusal(writer, record, commit);
         if (refusal == null) {
@@ -122,6 +126,7 @@ final class TransactionProcessor {
     }
 
     private void applyWrites(List<Write> writes) {
+        watches.recordWrites(writes);
         for (int i = 0; i < writes.size(); i++) {
             writes.get(i).applyTo(writer);
         }

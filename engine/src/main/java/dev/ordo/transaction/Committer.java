@@ -52,13 +52,16 @@ final class Committer {
         List<Step> steps = List.of();
         List<byte[]> chunks = List.of();
         if (transaction.isLarge()) {
-            chunks = CommitEncoder.encodeChunks(CommitEncoder.createPlainStep(transaction));
+            chunks = CommitEncoder.encodeChunks(
+                    validateRanges(List.of(CommitEncoder.createPlainStep(transaction)), transaction)
+                            .getFirst());
             transaction.discardReadsAndWrites();
         } else if (transaction.isReplayable() && site.stateMachine.isReplayEnabled()) {
             steps = encoder.createReplayableSteps(transaction);
         } else {
             steps = List.of(CommitEncoder.createPlainStep(transaction));
         }
+        steps = validateRanges(steps, transaction);
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(
                 transaction.getSnapshotSeqno(),
@@ -88,6 +91,12 @@ final class Committer {
             Futures.whenDone(leaseWait, _ -> pending.sendIfCurrent(), pending::handleInternalError);
         }
         return pending.future;
+    }
+
+    private List<Step> validateRanges(List<Step> steps, RecordingTransaction transaction) {
+        return RangeValidation.isNeeded(site, transaction)
+                ? new RangeValidation(site, transaction).validateSteps(steps)
+                : steps;
     }
 
     /** A transaction between its admission and its answer. */

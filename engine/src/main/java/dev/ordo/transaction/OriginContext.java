@@ -153,10 +153,16 @@ final class OriginContext implements ExecutionContext {
     @Nullable
     CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         unusedSequenceValues = null;
-        executionNanos += connection.site.scheduler.getNanoTime() - statementStartNanos;
+        long omittedRowCount = transaction instanceof RecordingTransaction recording
+                        && recording.getRejectedRowCount() > RangeValidation.MAX_SCANNED_ROW_COUNT
+                ? recording.getRejectedRowCount()
+                : 0;
+        if (omittedRowCount == 0) {
+            executionNanos += connection.site.scheduler.getNanoTime() - statementStartNanos;
+        }
         if (!isReplayable
                 || executionNanos > MAX_REPLAYED_NANOS
-                || chargedRowCount > Replayer.MAX_ROW_COUNT
+                || chargedRowCount - omittedRowCount > Replayer.MAX_ROW_COUNT
                 // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
                 || StatementTexts.mayHoldPassword(statement)) {
             return null;
@@ -172,6 +178,11 @@ final class OriginContext implements ExecutionContext {
                 values,
                 result,
                 noticeByteCount > 0);
+    }
+
+    /** Returns whether the current statement has had no effect outside the transaction. */
+    boolean isRepeatable() {
+        return isReplayable && noticeByteCount == 0 && staleWarning == null;
     }
 
     boolean hasDeferredChecks() {

@@ -77,6 +77,12 @@ final class ReadGate {
         return site.scheduler.getNanoTime() - waitedNanos;
     }
 
+    /** Counts wait towards the bound on the next answer. */
+    CompletableFuture<Void> countWait(CompletableFuture<Void> wait) {
+        long startNanos = getAnswerStartNanos();
+        return wait.thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
+    }
+
     /** Notes that the client has had an answer. */
     void resetWait() {
         if (waitedNanos != 0) {

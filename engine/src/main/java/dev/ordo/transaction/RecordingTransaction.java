@@ -4,7 +4,9 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -54,7 +56,9 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean isSnapshotReleased;
     private boolean hasReadRows;
     private int receivedStepCount;
+    private int matchedKeyCount;
     private long readByteCount;
+    private long rangeRowCount;
     private long reservedByteCount;
 
     /** Why the read set was given up. The transaction can still read, but not commit a write. */
@@ -66,6 +70,8 @@ final class RecordingTransaction extends BufferedTransaction {
     private int statementCursorCount;
     private int statementClaimStart;
     private boolean hasUnrecordedReads;
+    private long rejectedRowCount;
+    private boolean hasOutdatedCandidates;
 
     /** Takes over snapshot, and reads it through reader. */
     RecordingTransaction(SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isReadOnly) {
@@ -129,6 +135,21 @@ final class RecordingTransaction extends BufferedTransaction {
         return reads;
     }
 
+    /** Returns the number of stored rows in all recorded ranges. */
+    long getRangeRowCount() {
+        return rangeRowCount;
+    }
+
+    /** Returns the number of rows that the current statement's filtered scan has rejected, and that replay can omit. */
+    long getRejectedRowCount() {
+        return rejectedRowCount;
+    }
+
+    /** Returns whether SKIP LOCKED, in the current statement, has met a row that is newer than the snapshot. */
+    boolean hasOutdatedCandidates() {
+        return hasOutdatedCandidates;
+    }
+
     List<StepEnd> getSteps() {
         return steps;
     }
@@ -175,6 +196,8 @@ final class RecordingTransaction extends BufferedTransaction {
         statementCursorCount = getOpenCursorCount();
         statementClaimStart = claimedKeys.size();
         hasUnrecordedReads = false;
+        rejectedRowCount = 0;
+        hasOutdatedCandidates = false;
     }
 
     void closeStatementCursors() {
@@ -195,6 +218,7 @@ final class RecordingTransaction extends BufferedTransaction {
         closeStatementCursors();
         rollbackToSavepoint(statementWriteStart);
         while (reads.size() > statementReadStart) {
+            rangeRowCount -= reads.getLast().rowCount();
             readByteCount -= reads.removeLast().getByteCount();
         }
         releaseClaimsFrom(statementClaimStart);
@@ -247,17 +271,54 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
+        KeyValueCursor rows = scan(start, end, reverse);
+        return isRecording
+                        && isReplayable
+                        && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
+                ? new MatchRecordingCursor(rows, this::attachMatches)
+                : rows;
+    }
+
+    /** Attaches matchedKeys to the range that has just been recorded. */
+    private void attachMatches(List<byte[]> matchedKeys) {
+        if (isRecording
+                && reads.getLast().rowCount() > matchedKeys.size()
+                && matchedKeyCount + matchedKeys.size() <= Replayer.MAX_ROW_COUNT) {
+            Read range = reads.removeLast();
+            reads.add(new Read(range.kind(), range.key(), range.end(), range.rowCount(), 0, matchedKeys));
+            matchedKeyCount += matchedKeys.size();
+            rejectedRowCount = range.rowCount() - matchedKeys.size();
+        }
+    }
+
+    @Override
     public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
         hasUnrecordedReads = true;
         if (isWritten(rowKey) || site.claims.isClaimedBy(rowKey, this)) {
             return ClaimResult.CLAIMED;
         }
-        ClaimResult result = site.claims.tryClaim(rowKey, this, snapshotSeqno, allowDeferral, getReadMode());
+        ClaimResult result = site.claims.tryClaim(rowKey, this, allowDeferral);
         if (result == ClaimResult.CLAIMED) {
             claimedKeys.add(rowKey);
+            // A claim ends only after its commit is published, so the latest state shows any that this snapshot missed.
+            if (hasChanged(rowKey)) {
+                hasOutdatedCandidates = true;
+                if (allowDeferral) {
+                    releaseClaimsFrom(claimedKeys.size() - 1);
+                    return ClaimResult.DEFERRED;
+                }
+            }
             recordRead(Read.Kind.CLAIM, rowKey);
         }
         return result;
+    }
+
+    private boolean hasChanged(byte[] rowKey) {
+        try (Snapshot latest = site.store.acquireSnapshot()) {
+            return latest.getSeqno() != snapshot.getSeqno()
+                    && !Read.ofKey(Read.Kind.VALUE, rowKey).isUnchanged(latest, snapshot.getSeqno(), getReadMode());
+        }
     }
 
     @Override
@@ -308,6 +369,7 @@ final class RecordingTransaction extends BufferedTransaction {
             abandonReadSet(site.memory.createExhaustedError());
         } else {
             reads.add(read);
+            rangeRowCount += read.rowCount();
             readByteCount += read.getByteCount();
         }
     }

@@ -103,7 +103,7 @@ final class SiteServices {
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(store, progress, scheduler, submitter, counters);
-        claims = new Claims(config.siteId(), store, scheduler);
+        claims = new Claims(config.siteId(), scheduler);
         turns = new Turns(config.siteId(), scheduler, submitter);
         earlyAbort = new EarlyAbort(store, stateMachine, turns);
         sequences = new SequenceBlocks(scheduler, submitter);

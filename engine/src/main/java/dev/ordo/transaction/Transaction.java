@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
@@ -64,6 +65,8 @@ public final class Transaction {
 
     private long snapshotSeqno;
     private long snapshotNanos;
+    private @Nullable SnapshotAdvance advance;
+    private boolean hasRequestedWatches;
 
     /** Whether the snapshot was taken without a lease. A later lease does not make it current. */
     private boolean isSnapshotStale;
@@ -209,7 +212,7 @@ public final class Transaction {
         if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
             site.admission.checkFirstWrite();
         }
-        QueryResult result = runGuarded(current, mode, () -> runStatement(statement, parameters, current));
+        QueryResult result = runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
         hasRunUpdate |=
                 isUpdate && result.isBuffered() && !result.getCommandTag().startsWith("SELECT");
         if (isUpdate) {
@@ -276,6 +279,25 @@ public final class Transaction {
         if (recording != null) {
             recording.rollbackToStep(savepoint);
         }
+    }
+
+    /**
+     * Call it before {@link #commit}, until the future is complete at once. It has the tables watched in which the
+     * transaction has read large ranges. The future never fails.
+     */
+    public CompletableFuture<Void> prepareCommit(ReadMode mode) {
+        RecordingTransaction current = recording;
+        if (current == null || !needsOrder() || !RangeValidation.isNeeded(site, current)) {
+            return Futures.DONE;
+        }
+        if (mode == ReadMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+        if (hasRequestedWatches || !site.lease.isCurrent()) {
+            return Futures.DONE;
+        }
+        hasRequestedWatches = true;
+        return gate.countWait(new RangeValidation(site, current).requestWatches());
     }
 
     /**
@@ -376,6 +398,7 @@ public final class Transaction {
             current = takeSnapshot(mode);
             snapshotNanos = nowNanos;
             isSnapshotStale = isStale;
+            advance = new SnapshotAdvance(site, nowNanos, isStale);
         } else if (nowNanos - snapshotNanos > MAX_AGE_NANOS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -383,6 +406,9 @@ public final class Transaction {
                             .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
         }
         context.lockVisibility.catchUp(current, context.getTransactionTimestamp(), mode);
+        if ((isUpdate || hasWrites()) && Objects.requireNonNull(advance).isDue(nowNanos)) {
+            advanceSnapshot(current, mode);
+        }
         if ((isUpdate || expectsUpdate) && !options.isReadOnly()) {
             checkRequestUnused(current, mode);
         }
@@ -390,6 +416,17 @@ public final class Transaction {
             context.setStaleWarning(site.lease.createStaleWarning(snapshotSeqno));
         }
         return current;
+    }
+
+    private void advanceSnapshot(RecordingTransaction current, ReadMode mode) {
+        if ((openRemainders == null || openRemainders.isEmpty())
+                && Objects.requireNonNull(advance).tryAdvance(current, mode)) {
+            snapshotSeqno = current.getSnapshotSeqno();
+            if (checkedRequestId != null) {
+                checkedRequestId = null;
+                checkRequestUnused(current, mode);
+            }
+        }
     }
 
     private boolean isStateConfirmed() {
@@ -428,6 +465,25 @@ public final class Transaction {
         } finally {
             site.memory.release(context.takeReservedByteCount());
         }
+    }
+
+    /** Runs statement, and again on the latest state if its SKIP LOCKED has met rows that are newer than the snapshot. */
+    private QueryResult runOnCurrentCandidates(
+            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
+        QueryResult result = runStatement(statement, parameters, current);
+        if (!current.hasOutdatedCandidates()
+                || !result.isBuffered()
+                || !context.isRepeatable()
+                || !Objects.requireNonNull(advance).isPossible(current)) {
+            return result;
+        }
+        ReadMode mode = current.getReadMode();
+        current.undoStatement();
+        context.undoStatement();
+        current.beginStatement(mode);
+        context.beginStatement(current, mode);
+        advanceSnapshot(current, mode);
+        return runStatement(statement, parameters, current);
     }
 
     private QueryResult runStatement(

@@ -66,6 +66,30 @@ class ContentionTest {
     }
 
     @Test
+    void returnsARowWhoseOtherColumnChangedAfterTheSnapshot() {
+        TestClient client = clients.getFirst();
+        client.execute("SELECT value FROM counters");
+        clients.get(1).run("UPDATE seats SET is_sold = (id = 1)");
+        cluster.settle();
+
+        assertThat(readRows(client.execute(FIND_SEAT))).containsExactly("2");
+        client.execute(SELL_SEAT, 2);
+        client.commit();
+    }
+
+    @Test
+    void returnsChangedRowsOfASnapshotThatCannotMove() {
+        TestClient client = clients.getFirst();
+        client.execute("SELECT value FROM counters");
+        clients.get(1).run("UPDATE counters SET value = 1");
+        clients.get(1).run("UPDATE seats SET is_sold = false");
+        cluster.settle();
+
+        assertThat(readRows(client.execute(FIND_SEAT))).containsExactly("1");
+        assertThat(readRows(client.execute("SELECT value FROM counters"))).containsExactly("0");
+    }
+
+    @Test
     void sellsEverySeatOfOneTrainOnceWithFewAborts() {
         List<CompletableFuture<Long>> commits = new ArrayList<>();
         for (int index = 0; ; index++) {

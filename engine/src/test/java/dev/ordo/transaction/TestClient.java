@@ -94,6 +94,7 @@ final class TestClient extends SystemClient {
     CompletableFuture<Long> startCommit() {
         Transaction committing = getTransaction();
         transaction = null;
+        cluster.await(committing.prepareCommit(ReadMode.BLOCKING));
         return committing.commit(ReadMode.BLOCKING);
     }
 

@@ -9,9 +9,6 @@ import dev.ordo.statemachine.Hashes;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
-import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.Snapshot;
-import dev.ordo.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +42,6 @@ public final class Claims {
     }
 
     private final int siteId;
-    private final Store store;
     private final Scheduler scheduler;
 
     /** The owner is a local transaction, or the commit message of another site. */
@@ -53,9 +49,8 @@ public final class Claims {
 
     private final ConcurrentHashMap<Integer, Contenders> contendersByTable = new ConcurrentHashMap<>();
 
-    public Claims(int siteId, Store store, Scheduler scheduler) {
+    public Claims(int siteId, Scheduler scheduler) {
         this.siteId = siteId;
-        this.store = store;
         this.scheduler = scheduler;
     }
 
@@ -63,8 +58,8 @@ public final class Claims {
         return owner.equals(ownersByKey.get(ByteBuffer.wrap(key)));
     }
 
-    /** Tries to claim the row at key for owner, whose snapshot is at snapshotSeqno. */
-    public ClaimResult tryClaim(byte[] key, Object owner, long snapshotSeqno, boolean allowDeferral, ReadMode mode) {
+    /** Tries to claim the row at key for owner. */
+    public ClaimResult tryClaim(byte[] key, Object owner, boolean allowDeferral) {
         ByteBuffer wrappedKey = ByteBuffer.wrap(key);
         if (ownersByKey.containsKey(wrappedKey)) {
             return ClaimResult.CONTENDED;
@@ -72,20 +67,7 @@ public final class Claims {
         if (allowDeferral && !isInOwnShare(key)) {
             return ClaimResult.DEFERRED;
         }
-        if (ownersByKey.putIfAbsent(wrappedKey, owner) != null) {
-            return ClaimResult.CONTENDED;
-        }
-        // A claim ends only after its commit is published, so the latest state shows any that this snapshot missed.
-        boolean isUnchanged = false;
-        try (Snapshot latest = store.acquireSnapshot()) {
-            isUnchanged = latest.getSeqno() == snapshotSeqno
-                    || Read.ofKey(Read.Kind.VALUE, key).isUnchanged(latest, snapshotSeqno, mode);
-        } finally {
-            if (!isUnchanged) {
-                ownersByKey.remove(wrappedKey, owner);
-            }
-        }
-        return isUnchanged ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
+        return ownersByKey.putIfAbsent(wrappedKey, owner) == null ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
     }
 
     public void release(byte[] key, Object owner) {

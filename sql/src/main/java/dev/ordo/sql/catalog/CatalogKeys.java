@@ -21,6 +21,10 @@ public final class CatalogKeys {
         return Arrays.equals(key, VERSION);
     }
 
+    public static byte[] getVersionKey() {
+        return VERSION.clone();
+    }
+
     /** Returns the key that records how far the {@link SchemaChange} with {@code oid} has come. */
     public static byte[] encodeProgressKey(int oid) {
         return encodeKey(SCHEMA_CHANGE_PROGRESS, oid);

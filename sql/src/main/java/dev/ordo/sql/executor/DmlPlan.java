@@ -83,6 +83,9 @@ public record DmlPlan(
 
     @Override
     public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+        if (execution.rootOperator == null) {
+            execution.rootOperator = root;
+        }
         chargeStart(execution);
         if (effect == Effect.NONE) {
             return new QueryResult(new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));

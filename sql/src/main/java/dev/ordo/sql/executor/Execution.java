@@ -74,6 +74,12 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Nullable
     Deque<ForeignKeyLink.Event> foreignKeyEvents;
 
+    /** The root of the top-level plan, once it has started. */
+    @Nullable
+    Operator rootOperator;
+
+    private boolean isOutermostScanTaken;
+
     public Execution(
             StatementRunner runner,
             CatalogStore catalogStore,
@@ -442,5 +448,19 @@ public final class Execution implements CatalogContext, ExecutionContext {
             statementToken = new Object();
         }
         return statementToken;
+    }
+
+    /** Returns true, once, if scan is the first leaf of the top-level plan, so that no other row is in its scope. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean takeOutermostScan(TableScan scan) {
+        if (isOutermostScanTaken || rootOperator == null) {
+            return false;
+        }
+        isOutermostScanTaken = true;
+        Operator leaf = rootOperator;
+        while (!leaf.getInputs().isEmpty()) {
+            leaf = leaf.getInputs().getFirst();
+        }
+        return leaf == scan;
     }
 }

@@ -37,6 +37,7 @@ public final class TableScan implements Operator {
     private final Scalar[] filters;
     private final boolean isSecondary;
     private final boolean isSingleRange;
+    private final boolean hasRowLocalFilter;
 
     public TableScan(
             Supplier<String> description,
@@ -53,6 +54,22 @@ public final class TableScan implements Operator {
         this.filters = filters.toArray(new Scalar[0]);
         this.isSecondary = !Arrays.equals(tablePrefix, ranges.prefix());
         this.isSingleRange = ranges.isSingleRange();
+        this.hasRowLocalFilter = isSingleRange
+                && !isSecondary
+                && !filters.isEmpty()
+                && filters.stream().allMatch(TableScan::isRowLocal);
+    }
+
+    /** Returns whether expression depends on its slots and the statement's inputs alone. */
+    private static boolean isRowLocal(Scalar expression) {
+        boolean isNodeLocal = switch (expression) {
+            case Scalar.Constant _, Scalar.Parameter _, Scalar.Slot _, Construct _, Quantified _ -> true;
+            case Call call -> !(call.getFunction().body() instanceof RoutineBody);
+            default -> false;
+        };
+        return isNodeLocal
+                && !expression.isVolatile()
+                && expression.getOperands().stream().allMatch(TableScan::isRowLocal);
     }
 
     @Override
@@ -132,6 +149,7 @@ public final class TableScan implements Operator {
                 while (current != null && current.next()) {
                     frame.execution.chargeRows(1);
                     if (acceptEntry(current.getKey(), current.getValue(), frame)) {
+                        current.markMatch();
                         return true;
                     }
                 }
@@ -152,9 +170,13 @@ public final class TableScan implements Operator {
             byte[] start = ranges.encodeBound(prefix, false, frame);
             byte[] end = ranges.encodeBound(prefix, true, frame);
             if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
-                entries = mode.isRecorded
-                        ? frame.reader.scan(start, end, mode.isReverse)
-                        : frame.reader.scanUnrecorded(start, end, mode.isReverse);
+                if (!mode.isRecorded) {
+                    entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
+                } else if (hasRowLocalFilter && frame.execution.takeOutermostScan(TableScan.this)) {
+                    entries = frame.reader.scanFiltered(start, end, mode.isReverse);
+                } else {
+                    entries = frame.reader.scan(start, end, mode.isReverse);
+                }
             }
         }
 

@@ -17,4 +17,7 @@ public interface KeyValueCursor extends AutoCloseable {
     /** Releases the cursor. Idempotent. After an exception, the transaction releases the cursors that remain open. */
     @Override
     void close();
+
+    /** Reports that the current entry of {@link KeyValueTransaction#scanFiltered} satisfies the condition. */
+    default void markMatch() {}
 }

@@ -15,9 +15,9 @@ public interface KeyValueTransaction {
     enum ClaimResult {
         /** The transaction now holds the claim. */
         CLAIMED,
-        /** Another transaction has claimed or written the row: skip it. */
+        /** Another transaction has claimed the row: skip it. */
         CONTENDED,
-        /** The row is free but belongs to another site's share: ask again if there are too few other candidates. */
+        /** The row is in another site's share, or has changed: ask again if there are too few other candidates. */
         DEFERRED
     }
 
@@ -32,6 +32,15 @@ public interface KeyValueTransaction {
      * the last entry returned, or all of it once {@link KeyValueCursor#next} has returned false.
      */
     KeyValueCursor scan(byte[] start, byte[] end, boolean reverse);
+
+    /**
+     * As {@link #scan}, for a caller that ignores every entry that fails a condition, and calls {@link
+     * KeyValueCursor#markMatch} on the others. The condition depends on the entry and the statement's inputs alone, and a
+     * statement has one such scan at most. Replay may then omit the entries that failed and have not changed.
+     */
+    default KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
+        return scan(start, end, reverse);
+    }
 
     /** Writes value, which may be empty, under key. */
     void put(byte[] key, byte[] value);
