@@ -433,7 +433,6 @@ public final class ClientSession implements AutoCloseable {
         writer.writeReadyForQuery(block.getState().indicator);
         block.releaseOutput();
         isBetweenRequests = true;
-        context.activity.transactionStatus = block.getState().indicator;
-        context.activity.isActive = false;
+        context.tracker.endRequest(block.getState().indicator);
     }
 }

@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Looks up the users of one site and opens their sessions. Thread-safe. */
 public final class ClientSessionFactory {
     private final Engine engine;
+    private final OutcomeListener outcomes;
     private final LongAdder statementCount = new LongAdder();
     private final SlowStatementLog slowLog = new SlowStatementLog();
 
-    public ClientSessionFactory(Engine engine) {
+    public ClientSessionFactory(Engine engine, OutcomeListener outcomes) {
+        this.outcomes = outcomes;
         this.engine = engine;
     }
 
@@ -66,10 +68,11 @@ public final class ClientSessionFactory {
                         clientAddress.getAddress().getHostAddress(),
                         clientAddress.getPort()),
                 control);
-        SessionContext context = new SessionContext(engine, writer, activity, slowLog);
+        SessionContext context = new SessionContext(engine, writer, activity, slowLog, outcomes);
+        user.settings().forEach((name, value) -> context.settings.set(name, value, false));
         StartupOptions.extractSettings(parameters).forEach((name, value) -> context.set(name, value, false));
         context.settings.completeStartup();
-        engine.getSessions().register(activity, -1);
+        engine.getSessions().register(activity, user.isSuperuser() ? -1 : user.getMaxSessionCount());
         return new ClientSession(context, statementCount);
     }
 

@@ -44,13 +44,18 @@ final class SessionContext implements ClientContext {
     private boolean hasDeadline;
     private long deadlineNanos;
 
-    SessionContext(Engine engine, ResponseWriter writer, SessionActivity activity, SlowStatementLog slowLog) {
+    SessionContext(
+            Engine engine,
+            ResponseWriter writer,
+            SessionActivity activity,
+            SlowStatementLog slowLog,
+            OutcomeListener outcomes) {
         this.engine = engine;
         this.writer = writer;
         this.activity = activity;
         this.userName = activity.identity.userName();
         this.settings = new SessionSettings(userName);
-        this.tracker = new StatementTracker(activity, settings, engine.getStatementStatistics(), slowLog);
+        this.tracker = new StatementTracker(activity, settings, engine.getStatementStatistics(), slowLog, outcomes);
         this.memory = new SessionMemory(engine, activity);
         this.roles = new SessionRoles(engine.getCatalog().getRole(userName));
     }
@@ -157,10 +162,7 @@ final class SessionContext implements ClientContext {
         if (setting == Setting.ROLE && value != null && !value.equals(NO_ROLE)) {
             roles.authorizeRole(engine.getCatalog(), value);
         }
-        if (setting == Setting.LOG_MIN_DURATION_STATEMENT) {
-            Catalog catalog = engine.getCatalog();
-            new AccessControl(catalog, catalog.getRole(getRoleName())).checkSuperuser("set " + name);
-        }
+        checkPrivilege(name);
         if (setting == Setting.SESSION_AUTHORIZATION) {
             if (value != null && !value.equals(userName)) {
                 throw SqlException.unsupported("SET SESSION AUTHORIZATION to another user")
@@ -169,6 +171,23 @@ final class SessionContext implements ClientContext {
             settings.set(Setting.ROLE.getDisplayName(), NO_ROLE, isLocal);
         }
         settings.set(name, value, isLocal);
+    }
+
+    private void checkPrivilege(String settingName) {
+        if (Setting.find(settingName) == Setting.LOG_MIN_DURATION_STATEMENT) {
+            Catalog catalog = engine.getCatalog();
+            new AccessControl(catalog, catalog.getRole(getRoleName())).checkSuperuser("set " + settingName);
+        }
+    }
+
+    @Override
+    public void checkRoleSetting(String name, String value) {
+        checkPrivilege(name);
+        switch (Setting.find(name)) {
+            case REQUEST_ID, MIN_SEQNO, ROLE, SESSION_AUTHORIZATION, TRANSACTION_READ_ONLY ->
+                throw SqlException.unsupported("a role's default for " + name);
+            case null, default -> new SessionSettings(userName).set(name, value, false);
+        }
     }
 
     /** Writes ParameterStatus for each reported setting whose value the client does not know yet. */

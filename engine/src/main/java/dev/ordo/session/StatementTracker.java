@@ -20,6 +20,7 @@ final class StatementTracker {
     private final SessionSettings settings;
     private final StatementStatistics statistics;
     private final SlowStatementLog slowLog;
+    private final OutcomeListener outcomes;
     private final List<StatementStatistics.Entry> transactionEntries = new ArrayList<>();
 
     /** The transaction's last statement unless it is logged. An implicit commit counts toward its duration. */
@@ -27,11 +28,16 @@ final class StatementTracker {
 
     private long commitStartNanos;
 
+    /** When the transaction's first statement of the current request began, or 0. */
+    private long requestStartNanos;
+
     StatementTracker(
             SessionActivity activity,
             SessionSettings settings,
             StatementStatistics statistics,
-            SlowStatementLog slowLog) {
+            SlowStatementLog slowLog,
+            OutcomeListener outcomes) {
+        this.outcomes = outcomes;
         this.activity = activity;
         this.settings = settings;
         this.statistics = statistics;
@@ -48,9 +54,13 @@ final class StatementTracker {
                 ? StatementTexts.normalize(statement.text())
                 : StatementTexts.truncate(statement.text());
         activity.queryStartNanos = nowNanos;
+        if (requestStartNanos == 0) {
+            requestStartNanos = nowNanos;
+        }
         activity.stateChangeNanos = nowNanos;
         if (activity.transactionStartNanos == 0) {
             activity.transactionStartNanos = nowNanos;
+            transactionEntries.clear();
         }
         unloggedText = null;
     }
@@ -79,11 +89,15 @@ final class StatementTracker {
     }
 
     /** Does nothing without {@link #beginCommit}. */
-    void endCommit(boolean isReplayed) {
+    void endCommit(boolean isCommitted, boolean isReplayed) {
         if (commitStartNanos == 0) {
             return;
         }
         recordEnd(unloggedText);
+        outcomes.recordLatency(activity.stateChangeNanos - requestStartNanos);
+        if (isCommitted) {
+            outcomes.countCommit(isReplayed);
+        }
         long durationNanos = activity.stateChangeNanos - commitStartNanos;
         for (StatementStatistics.Entry entry : transactionEntries) {
             entry.commitNanos.add(durationNanos);
@@ -93,17 +107,25 @@ final class StatementTracker {
         }
     }
 
+    /** A failed commit has ended its transaction by now, whose entries thus stay until the next one begins. */
     void countError(SqlException error) {
         if (error.state() == SqlState.SERIALIZATION_FAILURE) {
+            outcomes.countAbort();
             transactionEntries.forEach(entry -> entry.abortCount.increment());
         }
     }
 
+    void endRequest(char transactionStatus) {
+        activity.transactionStatus = transactionStatus;
+        activity.isActive = false;
+        requestStartNanos = 0;
+    }
+
     void endTransaction() {
+        requestStartNanos = 0;
         activity.transactionStartNanos = 0;
         commitStartNanos = 0;
         unloggedText = null;
-        transactionEntries.clear();
     }
 
     /** Returns the time since the last statement began, and logs text if that is long. */

@@ -256,12 +256,12 @@ final class TransactionBlock {
         if (!outcome.isDone()) {
             return new Suspension.Completion(outcome);
         }
-        context.tracker.endCommit(!outcome.isCompletedExceptionally() && connection.wasReplayed(outcome.resultNow()));
+        context.tracker.endCommit(
+                !outcome.isCompletedExceptionally(),
+                !outcome.isCompletedExceptionally() && connection.wasReplayed(outcome.resultNow()));
         if (outcome.isCompletedExceptionally()) {
             Throwable failure = outcome.exceptionNow();
-            if (failure instanceof SqlException error) {
-                context.tracker.countError(error);
-            }
+
             if (state == State.IMPLICIT) {
                 heldResults.retractLastResponse();
             }

@@ -42,6 +42,9 @@ public interface ClientContext {
     /** Implements {@code set_config}, and returns the new value. */
     String changeSetting(String name, String value, boolean isLocal);
 
+    /** Throws unless the current role may make value the default of a role's sessions. */
+    default void checkRoleSetting(String name, String value) {}
+
     /** Returns the action that restores the settings to their present values. */
     default Runnable saveSettings() {
         return () -> {};

@@ -166,9 +166,10 @@ public final class Engine implements AutoCloseable {
                 site.admission.getInFlightCount());
     }
 
-    /** Returns the first rowCount rows of {@code ordo_hot_rows}. It may read the disk. */
+    /** Returns the rowCount most contended rows of the last two seconds. It may read the disk. */
     public List<HotRow> getHotRows(int rowCount) {
-        return SiteRelations.describeHotRows(site, rowCount);
+        return SiteRelations.describeHotRows(
+                site, site.hotRows.getRecentRows().stream().limit(rowCount));
     }
 
     /** Sends command to the {@link CommandListener} of every site. Yields its seqno, or fails with 57P03. */
@@ -341,6 +342,7 @@ public final class Engine implements AutoCloseable {
         site.claims.tick(nowNanos);
         site.turns.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
+        site.hotRows.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }
 }

@@ -51,6 +51,7 @@ final class SiteFunctions {
             addLockFunctions(keyTypes, true);
         }
         addActivityFunctions();
+        addSizeFunctions();
         addClusterFunctions();
         for (SiteFunction function : extraFunctions) {
             add(function.signature(), (arguments, connection) -> function.body().call(arguments, connection.client));
@@ -66,7 +67,32 @@ final class SiteFunctions {
         return Objects.requireNonNull(bodiesByName.get(name), name).call(arguments, context);
     }
 
+    private void addSizeFunctions() {
+        addSizeFunction("pg_relation_size", true, false);
+        addSizeFunction("pg_table_size", true, false);
+        addSizeFunction("pg_indexes_size", false, true);
+        addSizeFunction("pg_total_relation_size", true, true);
+        add(
+                "pg_database_size",
+                List.of(Types.NAME),
+                Types.INT8,
+                (arguments, connection) -> new RelationSizes(connection.site).estimateDatabase((String) arguments[0]));
+    }
+
+    private void addSizeFunction(String name, boolean includesRelation, boolean includesIndexes) {
+        add(
+                name,
+                List.of(Types.REGCLASS),
+                Types.INT8,
+                (arguments, connection) -> new RelationSizes(connection.site)
+                        .estimateRelation(((Long) arguments[0]).intValue(), includesRelation, includesIndexes));
+    }
+
     private void addSessionFunctions() {
+        bodiesByName.put(SiteObjects.CHECK_ROLE_SETTING, (arguments, context) -> {
+            context.getConnection().client.checkRoleSetting((String) arguments[0], (String) arguments[1]);
+            return VOID;
+        });
         add("current_setting", List.of(Types.TEXT), Types.TEXT, SiteFunctions::getSetting);
         add("current_setting", List.of(Types.TEXT, Types.BOOL), Types.TEXT, SiteFunctions::getSetting);
         add(

@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Role;
@@ -14,6 +15,7 @@ import dev.ordo.storage.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The views {@code ordo_sites}, {@code ordo_hot_rows} and {@code ordo_statistics}: what the local site knows. */
@@ -88,7 +90,7 @@ final class SiteRelations {
         Role role = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load).findRole(context.getRoleName());
         boolean showsKeys = role != null && role.isSuperuser();
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (HotRow row : describeHotRows(site, Integer.MAX_VALUE)) {
+        for (HotRow row : describeHotRows(site, site.hotRows.getTopRows().stream())) {
             rows.add(new @Nullable Object[] {
                 row.tableName(),
                 showsKeys ? row.keyText() : null,
@@ -100,10 +102,8 @@ final class SiteRelations {
         return rows;
     }
 
-    static List<HotRow> describeHotRows(SiteServices site, int rowCount) {
-        return site.hotRows.getTopRows().stream()
-                .limit(rowCount)
-                .map(row -> {
+    static List<HotRow> describeHotRows(SiteServices site, Stream<HotRows.Row> rows) {
+        return rows.map(row -> {
                     KeyDescription key = site.describeKey(row.key());
                     return new HotRow(
                             key.tableName(), key.keyText(), row.replayCount(), row.abortCount(), row.earlyAbortCount());

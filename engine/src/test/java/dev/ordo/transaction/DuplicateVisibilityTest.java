@@ -6,6 +6,7 @@ import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.session.OutcomeListener;
 import dev.ordo.session.ResponseWriter;
 import dev.ordo.session.Suspension;
 import dev.ordo.sql.error.SqlException;
@@ -32,7 +33,7 @@ class DuplicateVisibilityTest {
             }
             return Defaults.defaultValue(method.getReturnType());
         });
-        try (ClientSession session = new ClientSessionFactory(cluster.getSite(siteId).engine)
+        try (ClientSession session = new ClientSessionFactory(cluster.getSite(siteId).engine, new OutcomeListener() {})
                 .openSession(
                         Map.of("user", "ordo", "ordo.client_id", "app"),
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 1),

@@ -21,7 +21,7 @@ final class ServerState {
     private static final int MAX_STARTUP_COUNT = 10_000;
 
     /** A process id is the site's id times this plus a counter, so that it names no session of another site. */
-    private static final int PROCESS_IDS_PER_SITE = 10_000_000;
+    private static final int PROCESS_IDS_PER_SITE = 1_000_000;
 
     final Semaphore startupPermits;
 

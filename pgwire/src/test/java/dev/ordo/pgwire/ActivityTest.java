@@ -105,4 +105,14 @@ class ActivityTest extends ServerFixture {
                 .contains("user=ordo, statement: SELECT pg_sleep($1), $2 AS \"a b\"")
                 .doesNotContain("fast", "secret");
     }
+
+    @Test
+    void reportsTheSizesOfATableAndItsIndex() throws IOException {
+        client.queryRows(
+                "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE INDEX by_start ON notes (left(body, 500));"
+                        + " INSERT INTO notes SELECT i, repeat('x', 2000) FROM generate_series(1, 100) i");
+        assertThat(client.queryRows("SELECT pg_table_size('notes') / 10000, pg_indexes_size('notes') / 10000,"
+                        + " pg_relation_size('by_start') / 10000, pg_total_relation_size('notes') / 10000"))
+                .containsExactly("20|5|5|25");
+    }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.session.OutcomeListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -120,7 +121,7 @@ class StartupTest {
         };
         ServerState state = new ServerState(
                 TestServer.createConfig(REMOTE_ADDRESS, tlsContext, 1, Duration.ofMinutes(1), new byte[] {1}),
-                new ClientSessionFactory(server.engine.getEngine()),
+                new ClientSessionFactory(server.engine.getEngine(), new OutcomeListener() {}),
                 Runnable::run);
         channel.pipeline().addLast(new StartupHandler(state, channel));
         channel.writeInbound(Unpooled.wrappedBuffer(client.addStartupPacket(WireClient.PROTOCOL_3_0, "ordo", Map.of())

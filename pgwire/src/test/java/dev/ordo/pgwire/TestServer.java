@@ -1,6 +1,7 @@
 package dev.ordo.pgwire;
 
 import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.session.OutcomeListener;
 import dev.ordo.transaction.LocalEngine;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -28,7 +29,7 @@ final class TestServer implements AutoCloseable {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = PgServer.start(
                 createConfig(address, tlsContext, maxConnections, authenticationTimeout, new byte[] {1}),
-                new ClientSessionFactory(engine.getEngine()),
+                new ClientSessionFactory(engine.getEngine(), new OutcomeListener() {}),
                 () -> false);
     }
 

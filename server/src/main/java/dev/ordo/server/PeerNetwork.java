@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** Shares the transport among the broadcast, the engine and the status reports, and keeps the peers' addresses. */
 final class PeerNetwork implements Network, AutoCloseable {
+    static final int RELAYED_REPORT_TOPIC = 20;
     static final int ENGINE_TOPIC = 1;
     static final int REPORT_TOPIC = 2;
     static final int DISK_SHORTAGE_TOPIC = 11;

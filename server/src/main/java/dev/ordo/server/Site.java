@@ -166,7 +166,9 @@ final class Site implements SiteMonitor.Source {
         engine.start();
         try {
             clientListener = PgServer.start(
-                    createClientListenerConfig(configuration), new ClientSessionFactory(engine), this::isCatchingUp);
+                    createClientListenerConfig(configuration),
+                    new ClientSessionFactory(engine, metrics.getClientOutcomes()),
+                    this::isCatchingUp);
             closer.register(clientListener::close);
         } finally {
             closer.register(engine::close);

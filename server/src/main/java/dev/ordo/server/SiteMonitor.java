@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import com.google.common.primitives.Bytes;
 import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
@@ -7,6 +8,7 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.View;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.ClientOutcomes;
 import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteReport;
@@ -18,6 +20,7 @@ import dev.ordo.server.status.StatusJson;
 import dev.ordo.server.status.ViewDescriptions;
 import dev.ordo.transaction.EngineStatistics;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +28,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +88,7 @@ final class SiteMonitor implements AutoCloseable {
 
     void start() {
         network.setTopicHandler(PeerNetwork.REPORT_TOPIC, this::storeReport);
+        network.setTopicHandler(PeerNetwork.RELAYED_REPORT_TOPIC, (_, message) -> handleRelayedReport(message));
         reportThread.schedule(() -> sendReports(source.collectMeasurements(), System.nanoTime() - 1), 0);
         loggerThread.schedule(this::logChanges, 0);
         reportThread.schedule(this::sampleReadiness, 0);
@@ -197,6 +200,15 @@ final class SiteMonitor implements AutoCloseable {
                 .toList();
     }
 
+    /** The message is the source's id, the destination's id and the report. */
+    private void handleRelayedReport(byte[] message) {
+        if (message[1] == localSite.id()) {
+            storeReport(message[0], Arrays.copyOfRange(message, 2, message.length));
+        } else {
+            network.sendMessage(message[1], PeerNetwork.RELAYED_REPORT_TOPIC, message);
+        }
+    }
+
     private void storeReport(int siteId, byte[] json) {
         reports.put(siteId, new ReceivedReport(json, System.nanoTime()));
     }
@@ -219,28 +231,35 @@ final class SiteMonitor implements AutoCloseable {
         long nowNanos = System.nanoTime();
         metrics.setSample(current);
         Rates rates = new Rates(previous, current, (double) (nowNanos - previousNanos) / 1e9);
-        Histogram commitMicros = metrics.takeRecentCommitMicros();
+        ClientOutcomes.Interval outcomes = metrics.getClientOutcomes().takeInterval();
         byte[] json = StatusJson.encode(new SiteReport(
                 getLocalState(current.broadcast()),
                 source.describeCondition(),
                 current.clients().openSessionCount(),
                 rates.computeRate(site -> site.clients().statementCount()),
-                rates.computeRate(
-                        site -> site.engine().certifiedCount() + site.engine().replayedCount()),
-                rates.computeRate(site -> site.engine().replayedCount()),
-                rates.computeRate(site -> site.engine().abortedCount()),
-                (double) commitMicros.getValueAtPercentile(50) / 1e3,
-                (double) commitMicros.getValueAtPercentile(99) / 1e3));
+                rates.computeRate(outcomes.commitCount()),
+                rates.computeRate(outcomes.replayCount()),
+                rates.computeRate(outcomes.abortCount()),
+                outcomes.p50Millis(),
+                outcomes.p99Millis()));
         storeReport(localSite.id(), json);
         for (PeerStatus peer : current.broadcast().peers()) {
             network.sendMessage(peer.siteId(), PeerNetwork.REPORT_TOPIC, json);
+            if (peer.relaySiteId() != 0) {
+                byte[] route = {(byte) localSite.id(), (byte) peer.siteId()};
+                network.sendMessage(peer.relaySiteId(), PeerNetwork.RELAYED_REPORT_TOPIC, Bytes.concat(route, json));
+            }
         }
         reportThread.schedule(() -> sendReports(current, nowNanos), REPORT_INTERVAL_NANOS);
     }
 
     private record Rates(SiteMeasurements previous, SiteMeasurements current, double elapsedSeconds) {
         double computeRate(ToLongFunction<SiteMeasurements> counter) {
-            return Math.rint((double) (counter.applyAsLong(current) - counter.applyAsLong(previous)) / elapsedSeconds);
+            return computeRate(counter.applyAsLong(current) - counter.applyAsLong(previous));
+        }
+
+        double computeRate(long count) {
+            return Math.rint((double) count / elapsedSeconds);
         }
     }
 

@@ -7,6 +7,9 @@ import java.util.List;
 public record SiteObjects(List<Relation> relations, List<Function> functions) {
     public static final SiteObjects NONE = new SiteObjects(List.of(), List.of());
 
+    /** The name of a site function without a signature. It throws unless the caller may give a role a setting's value. */
+    public static final String CHECK_ROLE_SETTING = "check_role_setting";
+
     /** A read-only view in pg_catalog. */
     public record Relation(String name, List<ResultColumn> columns) {}
 

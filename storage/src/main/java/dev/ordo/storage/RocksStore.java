@@ -105,6 +105,13 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public long estimateStoredBytes(byte[] from, byte[] to) {
+        try (Snapshot _ = acquireSnapshot()) {
+            return context.database().estimateBytes(from, to);
+        }
+    }
+
+    @Override
     public double getWritePressure() {
         long limitBytes = options.overlayBytes();
         return Math.max(

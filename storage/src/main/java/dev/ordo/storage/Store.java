@@ -8,6 +8,11 @@ public interface Store extends AutoCloseable {
     /** Returns the seqno of the latest published snapshot: after opening, the seqno to resume after; 0 if new. */
     long getPublishedSeqno();
 
+    /** Estimates the size of {@code [from, to)} in the table files and memtables. A store without files returns 0. */
+    default long estimateStoredBytes(byte[] from, byte[] to) {
+        return 0;
+    }
+
     /** Returns the one writer. */
     StoreWriter getWriter();
 

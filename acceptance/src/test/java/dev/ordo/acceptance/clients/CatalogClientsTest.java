@@ -37,7 +37,7 @@ class CatalogClientsTest extends SingleSiteFixture {
             \\l+ => ordo | ordo | UTF8
             \\dn+ => clinic | ordo
             \\du => auditor | Cannot login
-            \\dt+ clinic.* => clinic | doctors | table | ordo | permanent | heap | | Staff
+            \\dt+ clinic.* => clinic | doctors | table | ordo | permanent | heap | 50 bytes | Staff
             \\di clinic.* => clinic | patients_email | index | ordo | patients
             \\ds clinic.* => clinic | ticket_numbers | sequence
             \\dv ledger.* => ledger | violations | view

@@ -1,7 +1,7 @@
 package dev.ordo.coordinator.contention;
 
 /**
- * A row of {@code ordo_hot_rows}: how often transactions have failed certification at one key since the site started.
+ * A row of {@code ordo_hot_rows}: how often transactions have failed certification at one key.
  *
  * @param earlyAbortCount the aborts before broadcast, which only the origin counts
  */

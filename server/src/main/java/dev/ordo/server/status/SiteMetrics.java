@@ -10,7 +10,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
 /** A site's Prometheus metrics. The components keep plain counters, which are exported from their latest sample. */
@@ -19,7 +18,7 @@ public final class SiteMetrics {
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Supplier<SiteStatus> status;
-    private final Recorder recentCommitMicros = new Recorder(2);
+    private final ClientOutcomes clientOutcomes = new ClientOutcomes(registry);
     private final Histogram commitDuration = Histogram.builder()
             .name("ordo_commit_duration_seconds")
             .help("From the submission of one of this site's batches to its publication here")
@@ -56,16 +55,14 @@ public final class SiteMetrics {
 
     public void recordCommit(long durationNanos) {
         commitDuration.observe((double) durationNanos / NANOS_PER_SECOND);
-        recentCommitMicros.recordValue(Math.max(0, durationNanos / 1_000));
     }
 
     public void recordLogSync(long durationNanos) {
         logSyncDuration.observe((double) durationNanos / NANOS_PER_SECOND);
     }
 
-    /** Returns the commit durations since the last call, in microseconds. */
-    public org.HdrHistogram.Histogram takeRecentCommitMicros() {
-        return recentCommitMicros.getIntervalHistogram();
+    public ClientOutcomes getClientOutcomes() {
+        return clientOutcomes;
     }
 
     private void registerClusterMetrics() {

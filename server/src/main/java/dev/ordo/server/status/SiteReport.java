@@ -7,16 +7,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detail the disk error, or the progress of a state transfer
  * @param statementsPerSecond the statements of this site's clients
- * @param commitsPerSecond the transactions of all sites that this site committed, replayed ones included
- * @param commitP99Millis from the submission of a batch of this site to its publication here
+ * @param clientCommitsPerSecond the updates that this site's clients committed, replayed ones included
+ * @param clientAbortsPerSecond their answers with 40001
+ * @param commitP99Millis from the start of the request that commits an update to its outcome
  */
 public record SiteReport(
         SiteState state,
         @Nullable String detail,
         long connectionCount,
         double statementsPerSecond,
-        double commitsPerSecond,
-        double replaysPerSecond,
-        double abortsPerSecond,
+        double clientCommitsPerSecond,
+        double clientReplaysPerSecond,
+        double clientAbortsPerSecond,
         double commitP50Millis,
         double commitP99Millis) {}

@@ -37,10 +37,10 @@ function getRole(site) {
   return site.is_voter ? "voter" : "joining";
 }
 
-function renderTable(id, rows) {
+function renderTable(id, rows, emptyText = "None") {
   const table = document.getElementById(id);
   if (rows.length === 0) {
-    const cell = createCell("None", "empty");
+    const cell = createCell(emptyText, "empty");
     cell.colSpan = table.tHead.rows[0].cells.length;
     rows = [[cell]];
   }
@@ -71,24 +71,41 @@ const tiles = Object.fromEntries(["commits", "latency", "statements", "replays",
 
 function renderTiles(status) {
   const reports = status.sites.flatMap((site) => site.report ?? []);
-  // Every site applies every transaction, so the rates of one site are the cluster's.
-  const local = status.sites.find((site) => site.id === status.id)?.report;
-  tiles.commits(local?.commits_per_second ?? 0);
-  tiles.replays(local?.replays_per_second ?? 0);
-  tiles.aborts(local?.aborts_per_second ?? 0);
+  const sumField = (field) => reports.reduce((sum, report) => sum + report[field], 0);
+  tiles.commits(sumField("client_commits_per_second"));
+  tiles.replays(sumField("client_replays_per_second"));
+  tiles.aborts(sumField("client_aborts_per_second"));
   tiles.latency(Math.max(0, ...reports.map((report) => report.commit_p99_millis)));
-  tiles.statements(reports.reduce((sum, report) => sum + report.statements_per_second, 0));
+  tiles.statements(sumField("statements_per_second"));
 }
 
 function renderSummary(text, className) {
   Object.assign(document.getElementById("summary"), { textContent: text, className });
 }
 
+function describeState(site) {
+  return `${site.name} is ${site.state.replace("_", " ")}`;
+}
+
+function describeCluster(status, activeCount) {
+  const others = status.sites.filter((site) => site.id !== status.id);
+  if (status.state === "cut_off") {
+    const names = others.filter((site) => site.state === "unreachable").map((site) => site.name);
+    return `${describeState(status)} from the majority: it refuses updates, and serves only stale reads. `
+      + `The sites that it does not reach may be working: ${names.join(", ")}.`;
+  }
+  return [
+    describeState(status) + (status.state === "active" ? "" : ", so use another site"),
+    ...others.filter((site) => site.state !== "active").map(describeState),
+    `${activeCount} of ${status.sites.length} sites are active, in view ${status.view}.`,
+  ].join(". ");
+}
+
 function renderStatus(status) {
   const activeCount = status.sites.filter((site) => site.state === "active").length;
   document.title = `Ordo: ${status.name}`;
   renderSummary(
-    `${status.name} is ${status.state.replace("_", " ")}. ${activeCount} of ${status.sites.length} sites are active, in view ${status.view}.`,
+    describeCluster(status, activeCount),
     status.state === "active" && activeCount < status.sites.length ? "degraded" : getStateClass(status.state));
   renderTiles(status);
   renderTable("sites", status.sites.map((site) => [
@@ -112,8 +129,8 @@ function renderStatus(status) {
 function renderHotRows(rows) {
   document.getElementById("login").hidden = rows.every((row) => row.key_text !== "");
   renderTable("hot-rows", rows.slice(0, MAX_LIST_ROWS).map((row) => [
-    createCell(row.table_name),
-    createCell(row.key_text),
+    createCell(row.table_name, "name"),
+    createCell(row.key_text, "name"),
     createNumberCell(row.replay_count),
     createNumberCell(row.abort_count + row.early_abort_count),
   ]));
@@ -122,6 +139,9 @@ function renderHotRows(rows) {
 async function fetchJson(path) {
   // Unlike the document's URL, the location has no credentials, which fetch refuses.
   const response = await fetch(new URL(path, location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  if (!response.ok) {
+    throw new Error(`HTTP ${response.status}`);
+  }
   return response.json();
 }
 
@@ -129,7 +149,7 @@ async function pollStatus() {
   try {
     renderStatus(await fetchJson("status"));
     // Naming the rows may read a stalled disk, which must not hide the status.
-    renderHotRows(await fetchJson("hot-rows").catch(() => []));
+    await fetchJson("hot-rows").then(renderHotRows, (error) => renderTable("hot-rows", [], `Unknown (${error.message})`));
     document.body.classList.remove("stale");
   } catch (error) {
     renderSummary(`This site does not answer (${error.message}). The values below are out of date.`, "failed");

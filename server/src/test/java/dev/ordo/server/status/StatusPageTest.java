@@ -25,7 +25,8 @@ class StatusPageTest {
         assumeTrue(Files.isExecutable(CHROMIUM), CHROMIUM + " is not installed");
         SiteConfiguration configuration = new TestSites(directory, 1, Map.of()).getConfiguration(1);
         SiteReport localReport = new SiteReport(SiteState.ACTIVE, null, 3, 500, 20_000, 4_000, 2, 100, 131);
-        SiteReport failedReport = new SiteReport(SiteState.DISK_FAILED, "No space left on device", 0, 0, 0, 0, 0, 0, 0);
+        SiteReport failedReport =
+                new SiteReport(SiteState.DISK_FAILED, "No space left on device", 0, 0, 300, 0, 0, 0, 0);
         SiteStatus status = new SiteStatus(
                 1,
                 "north",
@@ -75,8 +76,9 @@ class StatusPageTest {
         }
         assertThat(document)
                 .content()
-                .contains("1 of 3 sites are active, in view 7", "<output>20,000</output>", "<output>131</output>")
+                .contains("1 of 3 sites are active, in view 7", "<output>20,300</output>", "<output>131</output>")
                 .contains(">disk failed<", "No space left on device", ">unreachable<", "The sequencer is north")
+                .contains("south is disk failed. west is unreachable.")
                 .contains("&lt;img src=x&gt;")
                 .doesNotContain("<img");
     }

@@ -132,6 +132,12 @@ public sealed interface DdlStatement extends Statement {
     /** ALTER ROLE with options. */
     record AlterRole(String name, RoleOptions options) implements DdlStatement {}
 
+    /** ALTER ROLE ... SET or RESET. A null {@code value} resets the setting, and a null {@code settingName} all of them. */
+    record SetRoleSetting(
+            String roleName,
+            @Nullable String settingName,
+            @Nullable String value) implements DdlStatement {}
+
     /**
      * The attributes of a role; null where the statement gives none.
      *
@@ -141,6 +147,7 @@ public sealed interface DdlStatement extends Statement {
             @Nullable Boolean isSuperuser,
             @Nullable Boolean canLogin,
             @Nullable String password,
+            @Nullable Integer connectionLimit,
             List<String> inRoles) {
         @Override
         public String toString() {

@@ -1,6 +1,9 @@
 package dev.ordo.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param canCreateSchemas the CREATE privilege on the database
  * @param passwordVerifier {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}, or null if the
  *     role has no password
+ * @param connectionLimit the most sessions at one site, or null for any number
+ * @param settings the defaults of its sessions, by name in lower case
  */
 public record Role(
         int oid,
@@ -18,7 +23,9 @@ public record Role(
         boolean canLogin,
         boolean canCreateSchemas,
         @Nullable String passwordVerifier,
-        List<Integer> memberOf)
+        List<Integer> memberOf,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer connectionLimit,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> settings)
         implements CatalogObject {
     /** The grantee that stands for every role. */
     public static final int PUBLIC_OID = 0;
@@ -26,16 +33,68 @@ public record Role(
     /** The administrator that a cluster is created with. */
     public static final int BOOTSTRAP_OID = 10;
 
+    public Role {
+        settings = settings == null ? Map.of() : ImmutableSortedMap.copyOf(settings);
+    }
+
+    public Role(
+            int oid,
+            String name,
+            boolean isSuperuser,
+            boolean canLogin,
+            boolean canCreateSchemas,
+            @Nullable String passwordVerifier,
+            List<Integer> memberOf) {
+        this(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf, null, Map.of());
+    }
+
+    /** Returns {@code connectionLimit}, or -1 for none. */
+    public int getMaxSessionCount() {
+        return connectionLimit == null ? -1 : connectionLimit;
+    }
+
+    public Role withSettings(Map<String, String> newSettings) {
+        return new Role(
+                oid,
+                name,
+                isSuperuser,
+                canLogin,
+                canCreateSchemas,
+                passwordVerifier,
+                memberOf,
+                connectionLimit,
+                newSettings);
+    }
+
     public Role withName(String newName) {
-        return new Role(oid, newName, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf);
+        return new Role(
+                oid,
+                newName,
+                isSuperuser,
+                canLogin,
+                canCreateSchemas,
+                passwordVerifier,
+                memberOf,
+                connectionLimit,
+                settings);
     }
 
     public Role withSchemaCreation(boolean isAllowed) {
-        return new Role(oid, name, isSuperuser, canLogin, isAllowed, passwordVerifier, memberOf);
+        return new Role(
+                oid, name, isSuperuser, canLogin, isAllowed, passwordVerifier, memberOf, connectionLimit, settings);
     }
 
     public Role withMemberships(List<Integer> newMemberOf) {
-        return new Role(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, newMemberOf);
+        return new Role(
+                oid,
+                name,
+                isSuperuser,
+                canLogin,
+                canCreateSchemas,
+                passwordVerifier,
+                newMemberOf,
+                connectionLimit,
+                settings);
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class DdlExecutor {
             case DdlStatement.Drop drop -> new DropCommands(context, drop.cascade()).drop(drop);
             case DdlStatement.CreateRole create -> new RoleCommands(context).createRole(create);
             case DdlStatement.AlterRole alter -> new RoleCommands(context).alterRole(alter);
+            case DdlStatement.SetRoleSetting set -> new RoleCommands(context).setSetting(set);
             case DdlStatement.ChangeMembership change -> new RoleCommands(context).changeMembership(change);
             case DdlStatement.ChangePrivileges change -> new PrivilegeCommands(context, change).changePrivileges();
             case DdlStatement.StartSchemaChange start -> commandTag = new SchemaChangeCommands(context).start(start);
@@ -87,7 +88,7 @@ public final class DdlExecutor {
             case DdlStatement.Comment _ -> "COMMENT";
             case DdlStatement.Drop drop -> "DROP " + drop.objects().getFirst().kind();
             case DdlStatement.CreateRole _ -> "CREATE ROLE";
-            case DdlStatement.AlterRole _ -> "ALTER ROLE";
+            case DdlStatement.AlterRole _, DdlStatement.SetRoleSetting _ -> "ALTER ROLE";
             case DdlStatement.ChangeMembership change -> change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE";
             case DdlStatement.ChangePrivileges change -> change.isGrant() ? "GRANT" : "REVOKE";
             case DdlStatement.StartSchemaChange _,

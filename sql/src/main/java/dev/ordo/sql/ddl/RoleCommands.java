@@ -1,5 +1,6 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.catalog.AccessControl;
@@ -12,12 +13,18 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and alters roles and their memberships. The catalog receives only the verifier of a password. */
 final class RoleCommands {
+    private static final int SESSION_OPTIONS_CLUSTER_VERSION = 3;
+    private static final int MAX_SETTINGS_LENGTH = 16 << 10;
+
     private final DdlContext context;
 
     RoleCommands(DdlContext context) {
@@ -57,7 +64,8 @@ final class RoleCommands {
         DdlStatement.RoleOptions options = statement.options();
         if (role.oid() != context.access.getRole().oid()
                 || options.isSuperuser() != null
-                || options.canLogin() != null) {
+                || options.canLogin() != null
+                || options.connectionLimit() != null) {
             context.access.checkSuperuser("alter a role, other than its own password");
         }
         if (!options.inRoles().isEmpty()) {
@@ -66,7 +74,47 @@ final class RoleCommands {
         putWithOptions(role, options);
     }
 
+    void setSetting(DdlStatement.SetRoleSetting statement) {
+        Role role = context.getRole(statement.roleName());
+        if (role.oid() != context.access.getRole().oid()) {
+            context.access.checkSuperuser("alter the settings of another role");
+        }
+        String name =
+                statement.settingName() == null ? null : statement.settingName().toLowerCase(Locale.ROOT);
+        Map<String, String> settings = new HashMap<>(role.settings());
+        role.settings().forEach((oldName, oldValue) -> {
+            if (name == null || name.equals(oldName)) {
+                checkSetting(oldName, oldValue);
+                settings.remove(oldName);
+            }
+        });
+        if (name != null && statement.value() != null) {
+            checkClusterVersion("ALTER ROLE ... SET");
+            checkSetting(name, statement.value());
+            settings.put(name, statement.value());
+        }
+        if (settings.toString().length() > MAX_SETTINGS_LENGTH) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "the role's settings exceed maxLength=" + MAX_SETTINGS_LENGTH);
+        }
+        context.editor.put(role.withSettings(settings));
+    }
+
+    private void checkSetting(String name, String value) {
+        context.execution.callSiteFunction(SiteObjects.CHECK_ROLE_SETTING, new Object[] {name, value});
+    }
+
+    private void checkClusterVersion(String feature) {
+        if (context.execution.getClusterVersion() < SESSION_OPTIONS_CLUSTER_VERSION) {
+            throw SqlException.unsupported(feature + " below cluster version " + SESSION_OPTIONS_CLUSTER_VERSION);
+        }
+    }
+
     private void putWithOptions(Role role, DdlStatement.RoleOptions options) {
+        int connectionLimit = Objects.requireNonNullElse(options.connectionLimit(), role.getMaxSessionCount());
+        if (connectionLimit >= 0) {
+            checkClusterVersion("CONNECTION LIMIT");
+        }
         context.editor.put(new Role(
                 role.oid(),
                 role.name(),
@@ -74,7 +122,9 @@ final class RoleCommands {
                 Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
                 role.canCreateSchemas(),
                 options.password() == null ? role.passwordVerifier() : createVerifier(options.password()),
-                role.memberOf()));
+                role.memberOf(),
+                connectionLimit < 0 ? null : connectionLimit,
+                role.settings()));
         checkAdministratorRemains(Role.PUBLIC_OID);
     }
 

@@ -45,6 +45,7 @@ final class SchemaCommands {
     void createExtension(String name) {
         String feature = switch (name) {
             case "plpgsql" -> "PL/pgSQL";
+            case "pg_stat_statements" -> "the view with its reset function";
             case "pgcrypto" -> "gen_random_uuid()";
             case "uuid-ossp" -> "uuid_generate_v4()";
             default -> throw SqlException.unsupported("the extension \"" + name + "\"");

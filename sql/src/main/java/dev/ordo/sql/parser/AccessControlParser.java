@@ -1,9 +1,13 @@
 package dev.ordo.sql.parser;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.PrivilegeScope;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ObjectName.Kind;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import java.util.List;
 
 /** Parses role options, GRANT and REVOKE. */
@@ -27,6 +31,7 @@ final class AccessControlParser {
         Boolean isSuperuser = null;
         Boolean canLogin = impliesLogin ? true : null;
         String password = null;
+        Integer connectionLimit = null;
         List<String> inRoles = List.of();
         tokens.accept("with");
         while (!tokens.isAtStatementEnd()) {
@@ -37,7 +42,6 @@ final class AccessControlParser {
                     "replication",
                     "bypassrls",
                     "noinherit",
-                    "connection",
                     "valid",
                     "admin",
                     "role",
@@ -49,13 +53,38 @@ final class AccessControlParser {
                 canLogin = tokens.next().is("login");
             } else if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
                 password = tokens.accept("null") ? "" : tokens.expectString();
+            } else if (tokens.accept("connection", "limit")) {
+                connectionLimit = parseConnectionLimit();
             } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
                 inRoles = tokens.parseList(() -> parseRoleName(tokens));
             } else {
                 tokens.expectAny("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
             }
         }
-        return new DdlStatement.RoleOptions(isSuperuser, canLogin, password, inRoles);
+        return new DdlStatement.RoleOptions(isSuperuser, canLogin, password, connectionLimit, inRoles);
+    }
+
+    private int parseConnectionLimit() {
+        String text = tokens.expectOptionValue();
+        Integer limit = Ints.tryParse(text);
+        if (limit == null || limit < -1) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + text);
+        }
+        return limit;
+    }
+
+    /** Parses the SET or RESET of ALTER ROLE. */
+    DdlStatement parseRoleSetting(String roleName) {
+        if (tokens.peek(2).is("from")) {
+            throw tokens.createUnsupportedError("ALTER ROLE ... SET ... FROM CURRENT");
+        }
+        return switch (new SessionStatementParser(parser).parseSessionStatement()) {
+            case SessionStatement.SetVariable set ->
+                new DdlStatement.SetRoleSetting(
+                        roleName, set.name(), set.values().isEmpty() ? null : Identifiers.formatSettingValue(set));
+            case SessionStatement.ResetVariable reset -> new DdlStatement.SetRoleSetting(roleName, reset.name(), null);
+            case null, default -> throw tokens.createUnsupportedError("this form of ALTER ROLE ... SET");
+        };
     }
 
     DdlStatement parseGrant(boolean isGrant) {

@@ -48,7 +48,11 @@ final class AlterParser {
                         object.name(), ifExists, new SequenceOptionParser(parser).parseOptions());
             case TYPE -> parseAlterEnum(object.name());
             case ROLE -> {
-                tokens.rejectAny("ALTER ROLE ... ", "set", "reset", "in", "add", "drop");
+                if (tokens.isAtAny("set", "reset")) {
+                    yield new AccessControlParser(parser)
+                            .parseRoleSetting(object.name().name());
+                }
+                tokens.rejectAny("ALTER ROLE ... ", "in", "add", "drop");
                 yield new DdlStatement.AlterRole(
                         object.name().name(), new AccessControlParser(parser).parseRoleOptions(false));
             }

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SystemRelation;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The relations that describe the database, schemas, roles and comments. None shows a password verifier. */
 final class ClusterCatalogs {
@@ -24,6 +25,7 @@ final class ClusterCatalogs {
                 createNamespace(),
                 createRoles(),
                 createUser(),
+                createRoleSettings(),
                 createAuthMembers(),
                 createDescription(),
                 createAccessMethod(),
@@ -66,11 +68,11 @@ final class ClusterCatalogs {
                 .addConstants("rolcreaterole bool, rolcreatedb bool", false)
                 .add("rolcanlogin bool", Role::canLogin)
                 .addConstants("rolreplication bool", false)
-                .addConstants("rolconnlimit int4", -1)
+                .add("rolconnlimit int4", Role::getMaxSessionCount)
                 .addConstants("rolpassword text", MASKED_PASSWORD)
                 .addConstants("rolvaliduntil timestamptz", null)
                 .addConstants("rolbypassrls bool", false)
-                .addConstants("rolconfig _text", null)
+                .add("rolconfig _text", ClusterCatalogs::formatSettings)
                 .add("oid oid", Role::oid)
                 .build();
     }
@@ -88,8 +90,30 @@ final class ClusterCatalogs {
                 .add("usesuper bool", Role::isSuperuser)
                 .addConstants("userepl bool, usebypassrls bool", false)
                 .addConstants("passwd text", MASKED_PASSWORD)
-                .addConstants("valuntil timestamptz, useconfig _text", null)
+                .addConstants("valuntil timestamptz", null)
+                .add("useconfig _text", ClusterCatalogs::formatSettings)
                 .build();
+    }
+
+    private static SystemRelation createRoleSettings() {
+        return inPgCatalog(
+                        2964,
+                        "pg_db_role_setting",
+                        catalog -> catalog.getObjects(Role.class).stream()
+                                .filter(role -> !role.settings().isEmpty())
+                                .toList())
+                .addConstants("setdatabase oid", 0)
+                .add("setrole oid", Role::oid)
+                .add("setconfig _text", ClusterCatalogs::formatSettings)
+                .build();
+    }
+
+    private static @Nullable List<String> formatSettings(Role role) {
+        return role.settings().isEmpty()
+                ? null
+                : role.settings().entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + entry.getValue())
+                        .toList();
     }
 
     private static SystemRelation createAuthMembers() {

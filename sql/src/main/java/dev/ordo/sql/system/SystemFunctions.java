@@ -285,7 +285,7 @@ public final class SystemFunctions {
         return Long.signum(byteCount) * Math.round(Math.abs(size)) + " " + units.get(unitIndex);
     }
 
-    /** Functions on objects that never exist, and sizes, which differ between sites and so are unknown to SQL. */
+    /** Functions on objects that never exist. */
     private static void addAbsentFeatureFunctions(FunctionList functions) {
         Function<Call, @Nullable Object> returnNull = _ -> null;
         for (String name : List.of(
@@ -296,12 +296,10 @@ public final class SystemFunctions {
                 "pg_get_function_sqlbody")) {
             functions.addWithOptional(name, List.of(OID), BOOL, TEXT, returnNull);
         }
-        for (String name : List.of("pg_table_size", "pg_indexes_size", "pg_relation_size", "pg_total_relation_size")) {
-            functions.add(name, List.of(REGCLASS), Types.INT8, returnNull);
-        }
+
         functions.add("pg_size_pretty", List.of(Types.INT8), TEXT, call -> formatSize((Long) call.getValue(0)));
         functions.add("pg_tablespace_location", List.of(OID), TEXT, _ -> "");
-        functions.add("pg_database_size", List.of(NAME), Types.INT8, returnNull);
+
         functions.add("pg_relation_is_publishable", List.of(REGCLASS), BOOL, _ -> false);
         functions.add("pg_my_temp_schema", List.of(), OID, _ -> 0);
         functions.add("pg_is_other_temp_schema", List.of(OID), BOOL, _ -> false);
