@@ -1,5 +1,6 @@
 package dev.ordo.storage;
 
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,15 @@ final class BaseSnapshot {
 
     /** Opens a cursor that bypasses the range cache. */
     TreeCursor scanTree(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode, boolean fillsCache) {
-        return new TreeCursor(context, new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache));
+        return new TreeCursor(
+                context, List.of(), new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache));
+    }
+
+    /** Opens a blocking cursor over {@code upperRuns} and this snapshot, behind {@code lastKey} unless that is null. */
+    TreeCursor resumeScan(
+            List<SortedRun> upperRuns, byte[] from, byte @Nullable [] to, boolean reverse, byte @Nullable [] lastKey) {
+        var scan = new TreeCursor.Scan(from, to, reverse, sequenceNumber, ReadMode.BLOCKING, true);
+        return new TreeCursor(context, upperRuns, lastKey == null ? scan : scan.resumeAfter(lastKey));
     }
 
     /** Frees the native resources. No reader may use this snapshot any longer. */

@@ -1,20 +1,32 @@
 package dev.ordo.storage;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Frees base snapshots that nobody reads any longer, and expires the oldest snapshots when they pin too much memory.
- * It runs on the write-behind thread, so that closing a snapshot is only a decrement.
+ * Frees base snapshots that nobody reads any longer, and moves the generations of the oldest snapshots to files when
+ * they pin too much heap. A snapshot expires only if that fails. It runs on the write-behind thread, so that closing a snapshot is only a decrement.
  */
 final class LayerReclaimer {
     private static final int MIN_RETAINED_GENERATION_COUNT = 4;
 
+    private static final int MAX_SPILLED_BYTES_RATIO = 8;
+    private static final Logger LOG = LoggerFactory.getLogger(LayerReclaimer.class);
+
     private final long maxPinnedBytes;
+    private final Path spillDirectory;
+    private final Map<Long, SpilledGeneration> spilledByPreviousSeqno = new HashMap<>();
     private final Queue<Layers> newlyRetired = new ConcurrentLinkedQueue<>();
     /** Oldest first. */
     private final List<Layers> retired = new ArrayList<>();
@@ -23,7 +35,8 @@ final class LayerReclaimer {
     /** The writer never again uses a base before this seqno. */
     private volatile long currentBaseSeqno;
 
-    LayerReclaimer(long maxPinnedBytes) {
+    LayerReclaimer(long maxPinnedBytes, Path spillDirectory) {
+        this.spillDirectory = spillDirectory;
         this.maxPinnedBytes = maxPinnedBytes;
     }
 
@@ -60,17 +73,68 @@ final class LayerReclaimer {
             base.release();
             return true;
         });
-        expireOldest(minBaseSeqno);
+        closeUnusedSpills();
+        limitPinnedBytes(minBaseSeqno);
         return !bases.isEmpty();
     }
 
-    private void expireOldest(long minBaseSeqno) {
+    private void closeUnusedSpills() {
+        Set<SpilledGeneration> unused = new HashSet<>(spilledByPreviousSeqno.values());
+        retired.forEach(layers -> layers.getSpilledGenerations().forEach(unused::remove));
+        unused.forEach(SpilledGeneration::close);
+        spilledByPreviousSeqno.values().removeAll(unused);
+    }
+
+    /** Frees the heap that {@code layers} pin, unless the current layers share it. */
+    private void unpinGenerations(Layers layers, long minBaseSeqno) {
+        Generation[] generations = layers.getPinnedGenerations();
+        if (generations.length == 0 || generations[0].previousSeqno >= minBaseSeqno) {
+            return;
+        }
+        List<SpilledGeneration> copies = new ArrayList<>();
+        for (Generation generation : generations) {
+            SpilledGeneration copy = spilledByPreviousSeqno.get(generation.previousSeqno);
+            copy = copy == null ? trySpill(generation) : copy;
+            if (copy == null) {
+                layers.expire();
+                return;
+            }
+            spilledByPreviousSeqno.put(generation.previousSeqno, copy);
+            copies.add(copy);
+        }
+        layers.spill(copies);
+    }
+
+    private @Nullable SpilledGeneration trySpill(Generation generation) {
+        long spilledBytes = generation.getSizeBytes()
+                + spilledByPreviousSeqno.values().stream()
+                        .mapToLong(spilled -> spilled.sizeBytes)
+                        .sum();
+        if (!generation.getRangeDeletions().isEmpty()
+                || spilledBytes
+                        > Math.min(
+                                MAX_SPILLED_BYTES_RATIO * maxPinnedBytes,
+                                spillDirectory.toFile().getUsableSpace() / 2)) {
+            return null;
+        }
+        try {
+            return new SpilledGeneration(generation, spillDirectory);
+        } catch (IOException e) {
+            LOG.warn(
+                    "An old snapshot expires, because its rows cannot be written to directory={}: {}",
+                    spillDirectory,
+                    e.toString());
+            return null;
+        }
+    }
+
+    private void limitPinnedBytes(long minBaseSeqno) {
         Set<Generation> counted = new HashSet<>();
         long pinnedBytes = 0;
         for (Layers layers : retired.reversed()) {
             // The newest retired layers are exempt, so that one huge transaction does not expire all readers.
             if (pinnedBytes > maxPinnedBytes && counted.size() > MIN_RETAINED_GENERATION_COUNT) {
-                layers.expire();
+                unpinGenerations(layers, minBaseSeqno);
             }
             for (Generation generation : layers.getPinnedGenerations()) {
                 if (generation.previousSeqno < minBaseSeqno && counted.add(generation)) {

@@ -1,5 +1,7 @@
 package dev.ordo.storage;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Layers {
     final BaseSnapshot base;
-    /** Newest first; null once expired. */
+    /** Newest first; null once spilled or expired. */
     private volatile Generation @Nullable [] generations;
+
+    private volatile @Nullable List<SpilledGeneration> spilledGenerations;
     /** Starts with the store's own reference, which it holds while these layers are current. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -53,6 +57,33 @@ final class Layers {
         generations = null;
     }
 
+    /** Replaces the generations with their copies in files, also for open cursors. */
+    void spill(List<SpilledGeneration> copies) {
+        spilledGenerations = copies;
+        generations = null;
+    }
+
+    boolean isSpilled() {
+        return spilledGenerations != null;
+    }
+
+    List<SpilledGeneration> getSpilledGenerations() {
+        return Objects.requireNonNullElse(spilledGenerations, List.of());
+    }
+
+    /** Returns what replaces the generations for a reader at {@code seqno}. Reading it may need the disk. */
+    List<SortedRun> getSpilledRuns(long seqno, ReadMode mode) {
+        if (!isSpilled()) {
+            throw new SnapshotExpiredException(seqno);
+        }
+        if (mode == ReadMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+        return getSpilledGenerations().stream()
+                .map(spilled -> spilled.getView(seqno))
+                .toList();
+    }
+
     /** Returns the generations that these layers keep in memory. */
     Generation[] getPinnedGenerations() {
         Generation[] current = generations;
@@ -62,7 +93,17 @@ final class Layers {
     @Nullable
     VersionedValue get(byte[] key, long seqno, ReadMode mode, boolean alwaysCache) {
         long hash = Keys.computeHash(key);
-        for (Generation generation : getGenerations(seqno)) {
+        Generation[] overlay = getGenerations(seqno);
+        if (overlay == null) {
+            for (SortedRun run : getSpilledRuns(seqno, mode)) {
+                SortedRun.Entry entry = run.findEntry(key, NativeFunctions.computeFilterHash(key), 0, mode);
+                if (entry != null) {
+                    return entry.row();
+                }
+            }
+            return base.get(key, hash, seqno, mode, alwaysCache);
+        }
+        for (Generation generation : overlay) {
             Generation.Node node = generation.findNode(key, hash);
             Generation.Version version = node == null ? null : node.findVersion(seqno);
             if (version != null) {
@@ -77,18 +118,17 @@ final class Layers {
 
     Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, long seqno, ReadMode mode) {
         Generation[] overlay = getGenerations(seqno);
-        retain();
-        return new MergingCursor(this, overlay, from, to, reverse, seqno, mode);
-    }
-
-    private Generation[] getGenerations(long seqno) {
-        Generation[] current = generations;
-        if (current == null) {
+        if (overlay == null && !isSpilled()) {
             throw new SnapshotExpiredException(seqno);
         }
+        retain();
+        return new MergingCursor(this, overlay == null ? new Generation[0] : overlay, from, to, reverse, seqno, mode);
+    }
+
+    private Generation @Nullable [] getGenerations(long seqno) {
         if (!isReferenced()) {
             throw new AssertionError("read from a closed snapshot: seqno=" + seqno);
         }
-        return current;
+        return generations;
     }
 }

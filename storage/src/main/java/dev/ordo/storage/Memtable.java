@@ -7,8 +7,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,18 @@ final class Memtable implements SortedRun, AutoCloseable {
         prefaultMemory(0);
     }
 
+    /** Creates a read-only memtable over {@code copy}, which holds the {@link #getContent()} of {@code original}. */
+    Memtable(Memtable original, MemorySegment copy) {
+        filterWordCount = original.filterWordCount;
+        capacity = 0;
+        filter = copy.asSlice(0, original.filter.byteSize());
+        memory = copy.asSlice(filter.byteSize());
+    }
+
+    List<MemorySegment> getContent() {
+        return List.of(filter, memory.asSlice(0, getOffset(wordCount)));
+    }
+
     /** A generation takes less memory here than on the heap. */
     boolean hasRoomFor(Generation generation) {
         return getOffset(wordCount) + generation.getSizeBytes() <= capacity;
@@ -76,17 +90,42 @@ final class Memtable implements SortedRun, AutoCloseable {
         for (RangeDeletion deletion : generation.getRangeDeletions()) {
             tombstones.add(new RangeTombstones.Tombstone(deletion.from(), deletion.to(), sequenceNumber));
         }
+        int[] predecessors = createPredecessors();
+        for (Generation.Node source = generation.getFirst(); source != null; source = source.getNext()) {
+            addEntry(
+                    predecessors, source.key, sequenceNumber, source.getNewest().row());
+        }
+    }
+
+    /** Adds every version of the rows of {@code generation}, with its seqno in place of a sequence number. */
+    void addAllVersions(Generation generation) {
+        prefaultMemory(generation.getSizeBytes());
+        int[] predecessors = createPredecessors();
+        Deque<Generation.Version> versions = new ArrayDeque<>();
+        for (Generation.Node source = generation.getFirst(); source != null; source = source.getNext()) {
+            for (Generation.Version version = source.getNewest(); version != null; version = version.older()) {
+                versions.push(version);
+            }
+            while (!versions.isEmpty()) {
+                Generation.Version oldest = versions.pop();
+                addEntry(predecessors, source.key, oldest.seqno(), oldest.row());
+            }
+        }
+    }
+
+    private static int[] createPredecessors() {
         int[] predecessors = new int[MAX_HEIGHT];
         Arrays.fill(predecessors, HEAD);
-        for (Generation.Node source = generation.getFirst(); source != null; source = source.getNext()) {
-            advancePredecessors(predecessors, source.key);
-            int node = getNext(predecessors[0], 0);
-            VersionedValue row = source.getNewest().row();
-            if (node != 0 && compareKey(node, source.key) == 0) {
-                WORD.setRelease(memory, getOffset(node), addVersion(readWord(node), sequenceNumber, row));
-            } else {
-                insertNode(predecessors, source.key, sequenceNumber, row);
-            }
+        return predecessors;
+    }
+
+    private void addEntry(int[] predecessors, byte[] key, long sequenceNumber, @Nullable VersionedValue row) {
+        advancePredecessors(predecessors, key);
+        int node = getNext(predecessors[0], 0);
+        if (node != 0 && compareKey(node, key) == 0) {
+            WORD.setRelease(memory, getOffset(node), addVersion(readWord(node), sequenceNumber, row));
+        } else {
+            insertNode(predecessors, key, sequenceNumber, row);
         }
     }
 
@@ -123,7 +162,6 @@ final class Memtable implements SortedRun, AutoCloseable {
         for (int level = 0; level < height; level++) {
             memory.setAtIndex(JAVA_INT, node - 1L - level, getNext(predecessors[level], level));
             WORD.setRelease(memory, getOffset(predecessors[level] - 1 - level), node);
-            predecessors[level] = node;
         }
     }
 

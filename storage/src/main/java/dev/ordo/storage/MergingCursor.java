@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergingCursor implements Cursor {
     private final Layers layers;
-    private final Generation[] generations;
+    private Generation[] generations;
     private final byte[] from;
     private final byte @Nullable [] to;
     private final boolean reverse;
@@ -23,6 +23,9 @@ final class MergingCursor implements Cursor {
     private @Nullable BaseCursor base;
     /** The base cursor's key, or null after its last row in the range. */
     private byte @Nullable [] baseKey;
+
+    /** Replaces the generations and the base cursor once the layers are spilled. */
+    private @Nullable TreeCursor spilledCursor;
 
     private boolean baseConsumed;
     private boolean started;
@@ -55,6 +58,9 @@ final class MergingCursor implements Cursor {
         if (closed) {
             throw new AssertionError("next() on a closed cursor: seqno=" + seqno);
         }
+        if (layers.isSpilled()) {
+            return advanceInSpilledLayers();
+        }
         if (!started) {
             start();
         }
@@ -71,6 +77,23 @@ final class MergingCursor implements Cursor {
                 return true;
             }
         }
+    }
+
+    private boolean advanceInSpilledLayers() {
+        TreeCursor cursor = spilledCursor;
+        if (cursor == null) {
+            cursor =
+                    layers.base.resumeScan(layers.getSpilledRuns(seqno, mode), from, to, reverse, started ? key : null);
+            spilledCursor = cursor;
+            generations = new Generation[0];
+            Arrays.fill(nodes, null);
+        }
+        if (!cursor.next()) {
+            return false;
+        }
+        key = cursor.getKey();
+        row = cursor.getRow();
+        return true;
     }
 
     private void start() {
@@ -184,6 +207,9 @@ final class MergingCursor implements Cursor {
         if (base != null) {
             base.close();
             base = null;
+        }
+        if (spilledCursor != null) {
+            spilledCursor.close();
         }
         layers.release();
     }

@@ -40,7 +40,7 @@ public final class RocksStore implements Store {
             throw e;
         }
         this.context = new BaseSnapshot.Context(database, tree, new RowCache(options.rowCacheBytes(), recentWrites));
-        LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes());
+        LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes(), directory);
         this.writeBehind = new WriteBehind(context, options, reclaimer, seqno);
         this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
         writeBehind.start();

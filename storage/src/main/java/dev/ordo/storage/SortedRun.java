@@ -3,7 +3,7 @@ package dev.ordo.storage;
 import org.jspecify.annotations.Nullable;
 
 /** Entries in key order: a memtable, or table files with disjoint ranges. A key may have several entries. */
-sealed interface SortedRun permits Memtable, TableRun {
+interface SortedRun {
     /** A row, or null for a deletion marker, and its RocksDB sequence number. */
     record Entry(long sequenceNumber, @Nullable VersionedValue row) {}
 

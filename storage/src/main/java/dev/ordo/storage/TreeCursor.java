@@ -1,6 +1,7 @@
 package dev.ordo.storage;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class TreeCursor implements AutoCloseable {
             long sequenceNumber,
             ReadMode mode,
             boolean fillsCache) {
-        private Scan resumeAfter(byte[] key) {
+        Scan resumeAfter(byte[] key) {
             return new Scan(
                     reverse ? from : Keys.getSuccessor(key),
                     reverse ? key : to,
@@ -46,6 +47,9 @@ final class TreeCursor implements AutoCloseable {
     }
 
     private final BaseSnapshot.Context context;
+    /** Runs that override those of the tree, newest first. */
+    private final List<SortedRun> upperRuns;
+
     private Scan scan;
     /** The version that the sources belong to. */
     private @Nullable TreeVersion version;
@@ -56,7 +60,8 @@ final class TreeCursor implements AutoCloseable {
     private byte @Nullable [] key;
     private @Nullable VersionedValue row;
 
-    TreeCursor(BaseSnapshot.Context context, Scan scan) {
+    TreeCursor(BaseSnapshot.Context context, List<SortedRun> upperRuns, Scan scan) {
+        this.upperRuns = upperRuns;
         this.context = context;
         this.scan = scan;
     }
@@ -95,8 +100,9 @@ final class TreeCursor implements AutoCloseable {
             scan = scan.resumeAfter(key);
         }
         checksTombstones = current.tombstones.mayOverlap(scan.from(), scan.to());
-        for (int index = 0; index < current.runs.length; index++) {
-            firstSource = new Source(index, current.runs[index].openCursor(scan), scan.from(), firstSource);
+        for (int index = 0; index < upperRuns.size() + current.runs.length; index++) {
+            SortedRun run = index < upperRuns.size() ? upperRuns.get(index) : current.runs[index - upperRuns.size()];
+            firstSource = new Source(index, run.openCursor(scan), scan.from(), firstSource);
             advanceFirstSource(firstSource);
         }
     }

@@ -116,7 +116,7 @@ class LsmTreeTest {
         var scan =
                 new TreeCursor.Scan(new byte[0], null, false, snapshot.getSequenceNumber(), ReadMode.BLOCKING, false);
         List<String> rows = new ArrayList<>();
-        try (TreeCursor cursor = new TreeCursor(context, scan);
+        try (TreeCursor cursor = new TreeCursor(context, List.of(), scan);
                 var file = new RandomAccessFile(getFirstFile().toFile(), "rw")) {
             readRows(cursor, 1, rows);
             database.db.compactRange();
@@ -203,7 +203,7 @@ class LsmTreeTest {
         var scan = new TreeCursor.Scan(
                 createKey(index), to, random.nextBoolean(), snapshot.getSequenceNumber(), ReadMode.BLOCKING, true);
         List<String> rows = new ArrayList<>();
-        try (TreeCursor cursor = new TreeCursor(context, scan)) {
+        try (TreeCursor cursor = new TreeCursor(context, List.of(), scan)) {
             readRows(cursor, 200, rows);
         }
         assertThat(rows).isEqualTo(scanRocksDb(snapshot, scan, 200));

@@ -12,8 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -168,19 +174,75 @@ class RocksStoreTest {
     }
 
     @Test
-    void expiresOnlyTheOldestSnapshotsWhenTheyPinTooMuchMemory() {
+    void keepsSnapshotsThatPinMoreThanTheOverlayLimit() {
+        try (RocksStore store = openStore("store", Duration.ofHours(1))) {
+            store.advanceDurableLogSeqno(Long.MAX_VALUE);
+            StoreWriter writer = store.getWriter();
+            Random random = new Random(1);
+            NavigableMap<Long, Long> seqnosByKey = new TreeMap<>();
+            Map<Snapshot, NavigableMap<Long, Long>> expectedBySnapshot = new HashMap<>();
+            Map<Snapshot, Cursor> openCursors = new HashMap<>();
+            for (long seqno = 1; seqno <= 4000; seqno++) {
+                long key = random.nextInt(100);
+                writer.beginEntry(seqno);
+                if (random.nextInt(4) == 0) {
+                    writer.delete(Longs.toByteArray(key));
+                    seqnosByKey.remove(key);
+                } else {
+                    writer.put(Longs.toByteArray(key), new byte[1000]);
+                    seqnosByKey.put(key, seqno);
+                }
+                writer.publish();
+                if (seqno % 25 == 0) {
+                    Snapshot snapshot = store.acquireSnapshot();
+                    boolean reverse = seqno % 2 == 0;
+                    expectedBySnapshot.put(
+                            snapshot, new TreeMap<>(reverse ? seqnosByKey.descendingMap() : seqnosByKey));
+                    openCursors.put(snapshot, snapshot.scan(new byte[0], new byte[] {1}, reverse, ReadMode.BLOCKING));
+                    openCursors.get(snapshot).next();
+                }
+            }
+            Snapshot oldest = Collections.min(openCursors.keySet(), Comparator.comparingLong(Snapshot::getSeqno));
+            await().until(((LayeredSnapshot) oldest).layers()::isSpilled);
+            expectedBySnapshot.forEach((snapshot, expected) -> {
+                try (snapshot;
+                        Cursor oldCursor = openCursors.get(snapshot);
+                        Cursor newCursor =
+                                snapshot.scan(new byte[0], null, snapshot.getSeqno() % 2 == 0, ReadMode.BLOCKING)) {
+                    for (long key = 0; key < 100; key++) {
+                        VersionedValue row = snapshot.get(Longs.toByteArray(key), ReadMode.BLOCKING);
+                        assertThat(row == null ? null : row.seqno()).isEqualTo(expected.get(key));
+                    }
+                    List<Long> expectedSeqnos = List.copyOf(expected.values());
+                    assertThat(readSeqnos(newCursor)).isEqualTo(expectedSeqnos);
+                    assertThat(readSeqnos(oldCursor)).isEqualTo(expectedSeqnos.subList(1, expected.size()));
+                }
+            });
+        }
+    }
+
+    private static List<Long> readSeqnos(Cursor cursor) {
+        List<Long> seqnos = new ArrayList<>();
+        while (cursor.next()) {
+            seqnos.add(cursor.getSeqno());
+        }
+        return seqnos;
+    }
+
+    @Test
+    void expiresSnapshotsBeyondTheSpillLimitExceptTheNewest() {
         try (RocksStore store = openStore("store", Duration.ZERO)) {
             store.advanceDurableLogSeqno(Long.MAX_VALUE);
             List<Snapshot> snapshots = new ArrayList<>();
-            for (long seqno = 1; seqno <= 100; seqno++) {
+            for (long seqno = 1; seqno <= 200; seqno++) {
                 writeEntry(store, seqno, new byte[100 << 10]);
                 snapshots.add(store.acquireSnapshot());
             }
             byte[] key = Longs.toByteArray(1);
             await().untilAsserted(() -> assertThatThrownBy(
-                            () -> snapshots.getFirst().get(key, ReadMode.BLOCKING))
+                            () -> snapshots.forEach(snapshot -> snapshot.get(key, ReadMode.BLOCKING)))
                     .isInstanceOf(SnapshotExpiredException.class));
-            assertThat(snapshots.get(98).get(key, ReadMode.BLOCKING)).isNotNull();
+            assertThat(snapshots.get(198).get(key, ReadMode.BLOCKING)).isNotNull();
             snapshots.forEach(Snapshot::close);
         }
     }
