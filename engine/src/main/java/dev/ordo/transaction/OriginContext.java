@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
@@ -343,6 +344,7 @@ final class OriginContext implements ExecutionContext {
                 requireWorker();
             }
             client.checkInterrupted();
+            CpuPacer.paceCurrentTask();
         }
     }
 

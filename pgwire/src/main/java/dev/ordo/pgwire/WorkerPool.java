@@ -1,6 +1,7 @@
 package dev.ordo.pgwire;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.ordo.coordinator.admission.CpuPacer;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class WorkerPool implements Executor {
         pool.execute(() -> {
             startNanosByThread.put(Thread.currentThread(), System.nanoTime());
             try {
-                task.run();
+                CpuPacer.runPaced(task);
             } finally {
                 startNanosByThread.remove(Thread.currentThread());
             }

@@ -1,5 +1,6 @@
 package dev.ordo.recovery;
 
+import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
@@ -98,7 +99,7 @@ final class Verifier implements AutoCloseable {
         if (scanPermits.tryAcquire()) {
             // An open cursor stays readable even if its snapshot expires.
             Cursor cursor = snapshot.scan(new byte[0], null, false, ReadMode.BLOCKING);
-            scanners.execute(() -> scanAndReport(cursor, seqno));
+            scanners.execute(() -> CpuPacer.runPaced(() -> scanAndReport(cursor, seqno)));
         }
     }
 
@@ -188,6 +189,7 @@ final class Verifier implements AutoCloseable {
 
         @Override
         public void accept(long rowCount) {
+            CpuPacer.paceCurrentTask();
             if (isClosed) {
                 throw new CancellationException();
             }

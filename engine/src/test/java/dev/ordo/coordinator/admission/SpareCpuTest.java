@@ -1,0 +1,29 @@
+package dev.ordo.coordinator.admission;
+
+import java.util.Collections;
+import java.util.PriorityQueue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpareCpuTest {
+    private static final long SLICE_NANOS = 1_000_000;
+    private static final long DURATION_NANOS = 20_000 * SLICE_NANOS;
+
+    private long nowNanos;
+    private long taskCpuNanos;
+
+    @ParameterizedTest
+    @CsvSource({"40, 0, 6", "40, 1, 4", "40, 7, 1", "3, 0, 3", "1, 7, 1"})
+    void longTasksShareWhatIsSpareOfEightCores(int taskCount, int otherCoreCount, double expectedCoreCount) {
+        SpareCpu spareCpu = new SpareCpu(8, () -> taskCpuNanos + nowNanos * otherCoreCount, 0);
+        PriorityQueue<Long> sliceEnds = new PriorityQueue<>(Collections.nCopies(taskCount, SLICE_NANOS));
+        while (nowNanos < DURATION_NANOS) {
+            nowNanos = sliceEnds.remove();
+            taskCpuNanos += SLICE_NANOS;
+            sliceEnds.add(nowNanos + spareCpu.chargeTime(SLICE_NANOS, nowNanos) + SLICE_NANOS);
+        }
+        assertThat((double) taskCpuNanos / DURATION_NANOS).isCloseTo(expectedCoreCount, withinPercentage(3));
+    }
+}
