@@ -1,7 +1,7 @@
 package dev.ordo.recovery;
 
-import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.broadcast.Configuration;
+import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;

@@ -1,9 +1,9 @@
 package dev.ordo.coordinator.admission;
 
-import java.util.concurrent.TimeUnit;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**

@@ -37,7 +37,8 @@ final class SpareCpu {
         accountedCpuNanos += cpuNanos;
         if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS) {
             long processCpuNanos = processCpuClock.getAsLong();
-            double otherCoreCount = Math.max(0, (double) (processCpuNanos - accountedCpuNanos) / (double) (nowNanos - sampleNanos));
+            double otherCoreCount =
+                    Math.max(0, (double) (processCpuNanos - accountedCpuNanos) / (double) (nowNanos - sampleNanos));
             coreCount = Math.max(cpuCount / 8.0, cpuCount * 0.75 - 2 * otherCoreCount);
             accountedCpuNanos = processCpuNanos;
             sampleNanos = nowNanos;

@@ -1,9 +1,10 @@
 package dev.ordo.coordinator.admission;
 
-import java.util.Collections;
-import java.util.PriorityQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.Collections;
+import java.util.PriorityQueue;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
