@@ -67,7 +67,7 @@ public final class ClientSession implements AutoCloseable {
     ClientSession(SessionContext context, LongAdder statementCount) {
         this.context = context;
         this.writer = context.writer;
-        this.objects = new SessionObjects(context.memory);
+        this.objects = context.objects;
         this.block = new TransactionBlock(context, objects);
         this.preparer = new StatementPreparer(context, objects, block);
         this.copyCommands = new CopyCommands(context, block, preparer);

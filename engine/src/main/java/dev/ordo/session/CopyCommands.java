@@ -6,15 +6,12 @@ import dev.ordo.session.copy.CopyOptions;
 import dev.ordo.session.copy.CopyRowEncoder;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement.Copy;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.MemoryReservation;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Starts COPY TO STDOUT, and runs COPY FROM STDIN. */
@@ -76,7 +73,7 @@ final class CopyCommands {
     private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {
         PreparedSql query = copy.query() != null
                 ? preparer.prepareSql(ScriptStatement.of(copy.query()), List.of(), mode)
-                : block.getTransaction().prepare(createTableQuery(copy), List.of(), mode);
+                : block.getTransaction().prepare(portal.statement.text(), List.of(), mode);
         if (!query.returnsRows()) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
         }
@@ -89,13 +86,5 @@ final class CopyCommands {
         context.writer.writeCopyOutResponse(options.isBinary(), columns.size());
         portal.copyEncoder = new CopyRowEncoder(columns, options, context.writer::writeCopyData);
         portal.copyEncoder.writeHeader();
-    }
-
-    private static String createTableQuery(Copy copy) {
-        QualifiedName table = requireNonNull(copy.table());
-        String columnList = copy.columns().stream().map(Identifiers::quote).collect(Collectors.joining(", "));
-        return "SELECT " + (columnList.isEmpty() ? "*" : columnList) + " FROM "
-                + (table.schema() == null ? "" : Identifiers.quote(table.schema()) + ".")
-                + Identifiers.quote(table.name());
     }
 }

@@ -56,6 +56,7 @@ final class CopyLoad {
     private final TransactionBlock block;
     private final List<ResultColumn> columns;
     private final CopyRowDecoder decoder;
+    private final SessionValueContext valueContext;
 
     /** The rows of the current part in the encoding of {@link ValueCodec}, to repeat it after a conflict. */
     private final ByteWriter partRows = new ByteWriter();
@@ -80,6 +81,7 @@ final class CopyLoad {
         this.copy = copy;
         this.context = context;
         this.block = block;
+        this.valueContext = block.valueContext.createFileContext();
         this.inserter = openInserter(block.beginStatement(), mode);
         this.columns = inserter.getColumns();
         if (!isAloneInTransaction) {
@@ -194,7 +196,7 @@ final class CopyLoad {
                 }
                 strategy = Strategy.SINGLE_TRANSACTION;
             }
-            @Nullable Object[] row = decoder.nextRow(block.valueContext);
+            @Nullable Object[] row = decoder.nextRow(valueContext);
             if (row == null) {
                 break;
             }

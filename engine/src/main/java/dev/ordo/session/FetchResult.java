@@ -2,22 +2,23 @@ package dev.ordo.session;
 
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.SessionStatement;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one FETCH or MOVE takes from a cursor. */
 final class FetchResult implements StatementResult {
     private final SessionStatement.Fetch fetch;
-    private final StatementResult cursor;
+    private final Supplier<@Nullable Object @Nullable []> cursor;
     private long rowCount;
 
-    FetchResult(SessionStatement.Fetch fetch, StatementResult cursor) {
+    FetchResult(SessionStatement.Fetch fetch, Supplier<@Nullable Object @Nullable []> cursor) {
         this.fetch = fetch;
         this.cursor = cursor;
     }
 
     @Override
     public @Nullable Object @Nullable [] nextRow() {
-        @Nullable Object[] row = rowCount < fetch.rowCount() ? cursor.nextRow() : null;
+        @Nullable Object[] row = rowCount < fetch.rowCount() ? cursor.get() : null;
         rowCount += row == null ? 0 : 1;
         return row;
     }

@@ -47,6 +47,12 @@ final class Portal {
 
     boolean isComplete;
 
+    /** Whether this is a cursor whose query runs at the first FETCH. */
+    boolean startsAtFetch;
+
+    /** Whether each row of {@link #result} ends with the versions of the rows that it locks. */
+    boolean hasRowVersions;
+
     /** The size of the plan, if no prepared statement accounts for it. */
     long statementBytes;
 

@@ -30,6 +30,9 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.storage.ReadMode;
@@ -41,7 +44,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the statements that concern the session rather than the data. */
@@ -51,6 +54,7 @@ final class SessionCommands {
     private final TransactionBlock block;
     private final StatementPreparer preparer;
     private final CopyCommands copyCommands;
+    private final CursorCommands cursors;
 
     SessionCommands(
             SessionContext context,
@@ -63,6 +67,7 @@ final class SessionCommands {
         this.block = block;
         this.preparer = preparer;
         this.copyCommands = copyCommands;
+        this.cursors = new CursorCommands(objects, block, preparer);
     }
 
     /**
@@ -102,10 +107,11 @@ final class SessionCommands {
             case Discard discard -> complete(portal, discard(discard.target()));
             case Prepare prepare -> complete(portal, prepare(prepare, mode));
             case Execute execute -> bindArguments(execute, portal, mode);
+            case SessionStatement.CreateTableAsExecute create -> inlineSource(create, portal, mode);
             case Deallocate deallocate -> complete(portal, deallocate(deallocate.name()));
-            case DeclareCursor declaration -> complete(portal, declareCursor(declaration, portal, mode));
-            case Fetch fetch -> fetch(fetch, portal);
-            case CloseCursor close -> complete(portal, closeCursor(close.name()));
+            case DeclareCursor declaration -> complete(portal, cursors.declareCursor(declaration, portal, mode));
+            case Fetch fetch -> cursors.fetch(fetch, portal, mode);
+            case CloseCursor close -> complete(portal, cursors.closeCursor(close.name()));
             case Unlisten _ -> complete(portal, "UNLISTEN");
             case Copy copy -> copyCommands.execute(copy, portal, mode);
         };
@@ -115,6 +121,7 @@ final class SessionCommands {
     private static boolean readsData(SessionStatement command) {
         return command instanceof Prepare
                 || command instanceof Execute
+                || command instanceof SessionStatement.CreateTableAsExecute
                 || command instanceof DeclareCursor
                 || command instanceof SetConstraints
                 || (command instanceof ShowVariable(String name)
@@ -218,6 +225,8 @@ final class SessionCommands {
             objects.closeAllPortals();
             objects.removeNamedStatements();
             block.resetConnection();
+        } else if (target.equals("sequences")) {
+            block.discardSequenceValues();
         }
         return "DISCARD " + target.toUpperCase(Locale.ROOT);
     }
@@ -231,10 +240,8 @@ final class SessionCommands {
         return "PREPARE";
     }
 
-    /** Evaluates the arguments with a query, whose result is final because the statement depends on it. */
-    private @Nullable Suspension bindArguments(Execute execute, Portal portal, ReadMode mode) {
-        PreparedStatement target = preparer.getExecutableStatement(execute.name());
-        List<SqlType> types = target.parameterTypes();
+    /** Returns the text of each argument of execute, cast to the type of its parameter. */
+    private static List<String> formatArguments(Execute execute, List<SqlType> types) {
         if (execute.arguments().size() != types.size()) {
             throw new SqlException(
                             SqlState.SYNTAX_ERROR,
@@ -242,18 +249,43 @@ final class SessionCommands {
                     .withDetail("Expected %d parameters but got %d."
                             .formatted(types.size(), execute.arguments().size()));
         }
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> "CAST(%s AS %s)"
+                        .formatted(execute.arguments().get(index).text(), formatTypeName(types.get(index))))
+                .toList();
+    }
+
+    /** Replaces the statement of portal by CREATE TABLE AS of the prepared query, with arguments in place of parameters. */
+    private @Nullable Suspension inlineSource(
+            SessionStatement.CreateTableAsExecute create, Portal portal, ReadMode mode) {
+        PreparedStatement source =
+                preparer.getExecutableStatement(create.source().name());
+        List<String> arguments = formatArguments(create.source(), source.parameterTypes());
+        TextEditor editor = new TextEditor(requireNonNull(source.sql()).getText());
+        for (Token token : editor.getTokens()) {
+            if (token.kind() == Token.Kind.PARAMETER) {
+                editor.replaceToken(token, "(" + arguments.get(Integer.parseInt(token.text()) - 1) + ")");
+            }
+        }
+        portal.statement = preparer.prepare(
+                ScriptStatement.of(Parser.parseStatement(create.prefix() + editor.getText() + create.suffix())),
+                List.of(),
+                mode);
+        return null;
+    }
+
+    /** Evaluates the arguments with a query, whose result is final because the statement depends on it. */
+    private @Nullable Suspension bindArguments(Execute execute, Portal portal, ReadMode mode) {
+        PreparedStatement target = preparer.getExecutableStatement(execute.name());
+        List<String> argumentTexts = formatArguments(execute, target.parameterTypes());
         if (!Objects.equals(portal.columns, preparer.getColumns(target))) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, ClientSession.RESULT_TYPE_CHANGE_MESSAGE);
         }
         @Nullable Object[] arguments = Portal.NO_PARAMETERS;
-        if (!types.isEmpty()) {
-            StringJoiner query = new StringJoiner(", ", "SELECT ", "");
-            for (int index = 0; index < types.size(); index++) {
-                query.add("CAST(%s AS %s)"
-                        .formatted(execute.arguments().get(index).text(), formatTypeName(types.get(index))));
-            }
+        if (!argumentTexts.isEmpty()) {
             Transaction transaction = block.beginStatement();
-            PreparedSql sql = transaction.prepare(query.toString(), portal.statement.parameterTypes(), mode);
+            PreparedSql sql = transaction.prepare(
+                    "SELECT " + String.join(", ", argumentTexts), portal.statement.parameterTypes(), mode);
             try (QueryResult result = transaction.execute(sql, portal.parameters, mode)) {
                 arguments = result.nextRow();
             }
@@ -281,50 +313,5 @@ final class SessionCommands {
         objects.getStatement(name);
         objects.removeStatement(name);
         return "DEALLOCATE";
-    }
-
-    private String declareCursor(DeclareCursor declaration, Portal portal, ReadMode mode) {
-        PreparedSql query = requireNonNull(portal.statement.sql());
-        if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
-            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
-        }
-        Portal cursor = preparer.createPortal(
-                new PreparedStatement(query, null, query.getParameterTypes(), 0, query.getText(), null),
-                portal.parameters,
-                Formats.TEXT);
-        cursor.setResult(block.beginStatement().execute(query, portal.parameters, mode));
-        block.markResultsReceived();
-        objects.addPortal(declaration.name(), cursor);
-        if (declaration.withHold()) {
-            cursor.ownTransaction = block.detachTransaction();
-        }
-        return "DECLARE CURSOR";
-    }
-
-    private @Nullable Suspension fetch(Fetch fetch, Portal portal) {
-        Portal cursor = objects.getPortal(fetch.cursorName());
-        if (cursor.result == null
-                || cursor.isComplete
-                || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
-            throw new SqlException(
-                    SqlState.INVALID_CURSOR_STATE, "\"%s\" is not an open cursor".formatted(fetch.cursorName()));
-        }
-        Suspension suspension = block.awaitFetch(cursor);
-        if (suspension != null) {
-            return suspension;
-        }
-        portal.result = new FetchResult(fetch, cursor.result);
-        portal.isStreaming = cursor.isStreaming;
-        return null;
-    }
-
-    private String closeCursor(@Nullable String name) {
-        if (name == null) {
-            objects.closeAllPortals();
-            return "CLOSE CURSOR ALL";
-        }
-        objects.getPortal(name);
-        objects.closePortal(name);
-        return "CLOSE CURSOR";
     }
 }

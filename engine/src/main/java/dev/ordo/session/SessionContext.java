@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.ClientContext;
@@ -25,6 +26,7 @@ final class SessionContext implements ClientContext {
     final Engine engine;
     final ResponseWriter writer;
     final SessionSettings settings;
+    final SessionObjects objects;
 
     final SessionActivity activity;
     final StatementTracker tracker;
@@ -57,6 +59,7 @@ final class SessionContext implements ClientContext {
         this.settings = new SessionSettings(userName);
         this.tracker = new StatementTracker(activity, settings, engine.getStatementStatistics(), slowLog, outcomes);
         this.memory = new SessionMemory(engine, activity);
+        this.objects = new SessionObjects(memory);
         this.roles = new SessionRoles(engine.getCatalog().getRole(userName));
     }
 
@@ -102,6 +105,16 @@ final class SessionContext implements ClientContext {
     }
 
     @Override
+    public DateOrder getDateOrder() {
+        return settings.getValues().getDateOrder() == DateOrder.DMY ? DateOrder.DMY : DateOrder.MDY;
+    }
+
+    @Override
+    public List<@Nullable Object[]> listPreparedStatements() {
+        return objects.listStatements();
+    }
+
+    @Override
     public SqlTimeZone getTimeZone() {
         return settings.getValues().getTimeZone();
     }
@@ -134,6 +147,7 @@ final class SessionContext implements ClientContext {
     String getValue(Setting setting) {
         return switch (setting) {
             case SEQNO -> Long.toString(engine.getAppliedSeqno());
+            case DATE_STYLE -> "ISO, " + getDateOrder();
             case IN_HOT_STANDBY -> formatBoolean(!engine.isCurrent());
             case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isCurrent());
             case IS_SUPERUSER -> {

@@ -3,8 +3,12 @@ package dev.ordo.session;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.activity.HeapEstimates;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements and portals. The empty name is the unnamed one, which a new one replaces. */
 final class SessionObjects {
@@ -50,6 +54,21 @@ final class SessionObjects {
                     SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"%s\" does not exist".formatted(name));
         }
         return statement;
+    }
+
+    /** Returns the name, the text and the parameter type OIDs of each named statement. */
+    List<@Nullable Object[]> listStatements() {
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        new TreeMap<>(statements)
+                .tailMap("", false)
+                .forEach((name, statement) -> rows.add(new Object[] {
+                    name,
+                    statement.text(),
+                    statement.parameterTypes().stream()
+                            .map(type -> (long) type.oid())
+                            .toList()
+                }));
+        return rows;
     }
 
     void removeStatement(String name) {

@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -23,10 +24,28 @@ final class SessionValueContext implements ValueContext {
     private final SessionContext context;
     private final Supplier<@Nullable Transaction> writingTransaction;
 
+    private final boolean isForFile;
+
     /** @param writingTransaction gives the open transaction if it has written, and so may have its own catalog */
     SessionValueContext(SessionContext context, Supplier<@Nullable Transaction> writingTransaction) {
+        this(context, writingTransaction, false);
+    }
+
+    private SessionValueContext(
+            SessionContext context, Supplier<@Nullable Transaction> writingTransaction, boolean isForFile) {
         this.context = context;
         this.writingTransaction = writingTransaction;
+        this.isForFile = isForFile;
+    }
+
+    /** Returns the context for COPY data, which assumes no date order that the session has not set. */
+    SessionValueContext createFileContext() {
+        return new SessionValueContext(context, writingTransaction, true);
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return isForFile ? context.settings.getValues().getDateOrder() : context.getDateOrder();
     }
 
     @Override

@@ -383,6 +383,9 @@ final class TransactionBlock {
         Savepoint savepoint = savepoints.getLast();
         objects.closePortalsSince(savepoint.sequence());
         context.settings.restore(savepoint.settings());
+        if (transaction != null) {
+            transaction.restoreReadOnlyMode(context.settings.isTransactionReadOnly());
+        }
         getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
         connection.releaseTransactionLocks(savepoint.lockCount());
         getTransaction().restoreConstraintModes(savepoint.constraintModes());
@@ -397,6 +400,10 @@ final class TransactionBlock {
         }
         throw new SqlException(
                 SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+    }
+
+    void discardSequenceValues() {
+        connection.discardSequenceValues();
     }
 
     /** Forgets {@code currval} and releases the session's advisory locks. */

@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.replay.PlanningLedger;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
@@ -91,6 +92,11 @@ final class ReplayContext implements ExecutionContext {
     @Override
     public IntervalStyle getIntervalStyle() {
         return Objects.requireNonNull(definition).intervalStyle();
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return Objects.requireNonNull(definition).dateOrder();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
@@ -23,6 +24,7 @@ public final class StatementDefinition {
             List<String> searchPath,
             SqlTimeZone timeZone,
             IntervalStyle intervalStyle,
+            DateOrder dateOrder,
             String text,
             List<@Nullable SqlType> declaredTypes,
             int[] parameterOids,
@@ -64,7 +66,8 @@ public final class StatementDefinition {
             String roleName,
             List<String> searchPath,
             SqlTimeZone timeZone,
-            IntervalStyle intervalStyle) {
+            IntervalStyle intervalStyle,
+            DateOrder dateOrder) {
         ByteWriter out = new ByteWriter(statement.getText().length() + 96);
         out.writeString(roleName).writeVarInt(searchPath.size());
         searchPath.forEach(out::writeString);
@@ -73,11 +76,19 @@ public final class StatementDefinition {
         statement.getParameterTypes().forEach(type -> out.writeVarInt(type.oid()));
         out.writeVarInt(statement.getColumns().size());
         statement.getColumns().forEach(column -> out.writeVarInt(column.type().oid()));
-        if (intervalStyle != IntervalStyle.POSTGRES) {
-            // The last field is omitted if it has its default value.
+        // Trailing fields are omitted if they have their default values.
+        if (intervalStyle != IntervalStyle.POSTGRES || dateOrder != DateOrder.MDY) {
             out.writeVarInt(intervalStyle.ordinal());
         }
+        if (dateOrder != DateOrder.MDY) {
+            out.writeVarInt(dateOrder.ordinal());
+        }
         return new StatementDefinition(out.toByteArray());
+    }
+
+    /** Returns the first cluster version whose sites can all decode these settings. */
+    public static int getMinClusterVersion(IntervalStyle intervalStyle, DateOrder dateOrder) {
+        return intervalStyle == IntervalStyle.SQL_STANDARD || dateOrder != DateOrder.MDY ? 3 : 1;
     }
 
     byte[] getEncoding() {
@@ -113,8 +124,17 @@ public final class StatementDefinition {
         int[] columnOids = readOids(in);
         IntervalStyle intervalStyle =
                 in.hasRemaining() ? IntervalStyle.values()[in.readVarInt()] : IntervalStyle.POSTGRES;
+        DateOrder dateOrder = in.hasRemaining() ? DateOrder.values()[in.readVarInt()] : DateOrder.MDY;
         return new Fields(
-                roleName, List.of(searchPath), timeZone, intervalStyle, text, declaredTypes, parameterOids, columnOids);
+                roleName,
+                List.of(searchPath),
+                timeZone,
+                intervalStyle,
+                dateOrder,
+                text,
+                declaredTypes,
+                parameterOids,
+                columnOids);
     }
 
     private static int[] readOids(ByteReader in) {

@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.CapturedValues;
@@ -19,6 +20,7 @@ record CapturedStatement(
         List<String> searchPath,
         SqlTimeZone timeZone,
         IntervalStyle intervalStyle,
+        DateOrder dateOrder,
         long[] capturedValues,
         QueryResult result,
         boolean hasNotices) {

@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.activity.SessionActivity;
@@ -31,6 +32,15 @@ public interface ClientContext {
     SqlTimeZone getTimeZone();
 
     IntervalStyle getIntervalStyle();
+
+    default DateOrder getDateOrder() {
+        return DateOrder.MDY;
+    }
+
+    /** Returns the rows of {@code pg_prepared_statements}. */
+    default List<@Nullable Object[]> listPreparedStatements() {
+        return List.of();
+    }
 
     /** Returns the result of {@code pg_backend_pid()}. */
     int getProcessId();

@@ -121,7 +121,12 @@ final class CommitEncoder {
         }
         PreparedSql statement = captured.statement();
         StatementDefinition definition = StatementDefinition.create(
-                statement, captured.roleName(), captured.searchPath(), captured.timeZone(), captured.intervalStyle());
+                statement,
+                captured.roleName(),
+                captured.searchPath(),
+                captured.timeZone(),
+                captured.intervalStyle(),
+                captured.dateOrder());
         if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
             return null;
         }

@@ -18,9 +18,8 @@ public final class Connection implements AutoCloseable {
     /** The values of {@code currval}, by sequence OID. */
     final Map<Integer, Long> currentSequenceValues = new HashMap<>();
 
-    /** The value of {@code lastval}. */
-    @Nullable
-    Long lastSequenceValue;
+    /** The sequence whose current value is {@code lastval}, or 0. */
+    int lastSequenceOid;
 
     /** The seqno of the last commit that went through replay. */
     volatile long replayedSeqno = -1;
@@ -43,10 +42,14 @@ public final class Connection implements AutoCloseable {
         return new RequestResolver(this).confirmCommit();
     }
 
+    /** Forgets {@code currval} and {@code lastval}. */
+    public void discardSequenceValues() {
+        currentSequenceValues.clear();
+    }
+
     /** Forgets {@code currval} and releases the session's advisory locks, as DISCARD ALL does. */
     public void resetState() {
-        currentSequenceValues.clear();
-        lastSequenceValue = null;
+        discardSequenceValues();
         if (locks != null) {
             locks.releaseSessionLocks();
         }

@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
@@ -19,6 +20,7 @@ import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Replayer;
+import dev.ordo.statemachine.StatementDefinition;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.StatementTexts;
@@ -164,6 +166,7 @@ final class OriginContext implements ExecutionContext {
         if (!isReplayable
                 || executionNanos > MAX_REPLAYED_NANOS
                 || chargedRowCount - omittedRowCount > Replayer.MAX_ROW_COUNT
+                || getClusterVersion() < StatementDefinition.getMinClusterVersion(getIntervalStyle(), getDateOrder())
                 // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
                 || StatementTexts.mayHoldPassword(statement)) {
             return null;
@@ -176,6 +179,7 @@ final class OriginContext implements ExecutionContext {
                 getSearchPath(),
                 getTimeZone(),
                 getIntervalStyle(),
+                getDateOrder(),
                 values,
                 result,
                 noticeByteCount > 0);
@@ -250,6 +254,11 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public DateOrder getDateOrder() {
+        return client.getDateOrder();
+    }
+
+    @Override
     public SqlTimeZone getTimeZone() {
         return client.getTimeZone();
     }
@@ -301,7 +310,7 @@ final class OriginContext implements ExecutionContext {
                             : connection.site.sequences.nextValue(sequence, recording.getReadMode()));
         }
         connection.currentSequenceValues.put(sequence.oid(), value);
-        connection.lastSequenceValue = value;
+        connection.lastSequenceOid = sequence.oid();
         return value;
     }
 
@@ -320,7 +329,7 @@ final class OriginContext implements ExecutionContext {
             recording.fixSequenceValues();
         }
         Long value =
-                sequence == null ? connection.lastSequenceValue : connection.currentSequenceValues.get(sequence.oid());
+                connection.currentSequenceValues.get(sequence == null ? connection.lastSequenceOid : sequence.oid());
         if (value == null) {
             String subject = sequence == null ? "lastval" : "currval of sequence \"" + sequence.name() + "\"";
             throw new SqlException(

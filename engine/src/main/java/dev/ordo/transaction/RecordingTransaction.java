@@ -171,8 +171,8 @@ final class RecordingTransaction extends BufferedTransaction {
         return isWriteForbidden;
     }
 
-    void forbidWrites() {
-        isWriteForbidden = true;
+    void setWriteForbidden(boolean isForbidden) {
+        isWriteForbidden = isForbidden;
     }
 
     void disableReplay() {

@@ -21,12 +21,19 @@ import org.jspecify.annotations.Nullable;
 /** The views {@code ordo_sites}, {@code ordo_hot_rows} and {@code ordo_statistics}: what the local site knows. */
 final class SiteRelations {
     private static final String SITES = "ordo_sites";
+    private static final String PREPARED_STATEMENTS = "pg_prepared_statements";
     private static final String HOT_ROWS = "ordo_hot_rows";
     private static final String STATISTICS = "ordo_statistics";
 
     static final List<SiteObjects.Relation> SIGNATURES = List.of(
             ActivityRelations.ACTIVITY_SIGNATURE,
             ActivityRelations.STATEMENTS_SIGNATURE,
+            new SiteObjects.Relation(
+                    PREPARED_STATEMENTS,
+                    List.of(
+                            new ResultColumn("name", Types.TEXT),
+                            new ResultColumn("statement", Types.TEXT),
+                            new ResultColumn("parameter_types", Types.REGTYPE.arrayType()))),
             new SiteObjects.Relation(
                     SITES,
                     List.of(
@@ -53,6 +60,7 @@ final class SiteRelations {
     static List<@Nullable Object[]> readRows(String name, OriginContext context) {
         SiteServices site = context.getConnection().site;
         return switch (name) {
+            case PREPARED_STATEMENTS -> context.getConnection().client.listPreparedStatements();
             case ActivityRelations.ACTIVITY -> new ActivityRelations(context.getConnection()).readSessions();
             case ActivityRelations.STATEMENTS -> new ActivityRelations(context.getConnection()).readStatements();
             case SITES -> readSites(site);

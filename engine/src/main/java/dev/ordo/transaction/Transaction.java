@@ -7,6 +7,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.RowVersions;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.BufferedResult;
@@ -154,9 +155,7 @@ public final class Transaction {
                         "read-write mode, ordo.read_mode and ordo.min_seqno must be set before the transaction's first"
                                 + " query, and ordo.request_id before its first update");
             }
-            if (newOptions.isReadOnly()) {
-                recording.forbidWrites();
-            }
+            recording.setWriteForbidden(newOptions.isReadOnly());
         }
         options = newOptions;
     }
@@ -260,9 +259,25 @@ public final class Transaction {
         }
     }
 
+    /** Returns whether the rows of versions, a value of {@link RowVersions}, are unchanged. It may block. */
+    public boolean hasRowVersions(Object versions) {
+        RecordingTransaction current = recording;
+        return current == null
+                || !hasWrites()
+                || runGuarded(current, ReadMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
+    }
+
     /** Returns the effect of SET CONSTRAINTS so far. */
     public DeferredConstraints.Modes getConstraintModes() {
         return context.getConstraintModes();
+    }
+
+    /** Restores the mode that the transaction had at a savepoint. */
+    public void restoreReadOnlyMode(boolean isReadOnly) {
+        options = new TransactionOptions(options.consistency(), options.minSeqno(), options.requestId(), isReadOnly);
+        if (recording != null) {
+            recording.setWriteForbidden(isReadOnly);
+        }
     }
 
     public void restoreConstraintModes(DeferredConstraints.Modes modes) {

@@ -4,6 +4,7 @@ import static dev.ordo.transaction.TestClient.catchError;
 import static dev.ordo.transaction.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.statemachine.Message;
 import java.time.Duration;
@@ -59,6 +60,17 @@ class ReplayTest {
         cluster.settle();
 
         assertThat(otherClient.run("SELECT note FROM stock WHERE id = 1")).containsExactly("P1D");
+    }
+
+    @Test
+    void replaysWithTheDateOrderOfTheSession() {
+        client.dateOrder = DateOrder.DMY;
+        client.execute("UPDATE stock SET note = (date '04/03/2024' + sold)::text WHERE id = 1");
+        otherClient.run(INCREMENT, 1);
+        client.commit();
+        cluster.settle();
+
+        assertThat(otherClient.run("SELECT note FROM stock WHERE id = 1")).containsExactly("2024-03-05");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
@@ -20,6 +21,7 @@ final class TestClient extends SystemClient {
     TransactionOptions options = TransactionOptions.DEFAULT;
 
     IntervalStyle intervalStyle = IntervalStyle.POSTGRES;
+    DateOrder dateOrder = DateOrder.MDY;
 
     private final VirtualCluster cluster;
     private final Connection connection;
@@ -57,6 +59,11 @@ final class TestClient extends SystemClient {
     @Override
     public IntervalStyle getIntervalStyle() {
         return intervalStyle;
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return dateOrder;
     }
 
     /** Returns the open transaction, and begins one if there is none. */

@@ -133,4 +133,33 @@ class CopyTest extends ServerFixture {
         }
         assertThat(readNotes()).isEqualTo(expectedRows);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"04.03.2024", "04/03/2024", "4-3-24 10:00"})
+    void ambiguousDateNeedsAnExplicitOrder(String text) throws IOException {
+        client.queryRows("ALTER TABLE notes ALTER body TYPE date USING NULL; SET DateStyle = ISO");
+        assertThat(copyIn("CSV", "1," + text + "\n")).containsExactly("E:22007", "Z:I");
+        assertThat(client.lastReport.get('M')).contains(text);
+        client.query("SET DateStyle = 'ISO, DMY'; SET DateStyle = ISO");
+        copyIn("CSV", "1," + text + "\n");
+        client.query("SET DateStyle = MDY");
+        copyIn("CSV", "2," + text + "\n");
+        client.query("RESET DateStyle");
+        copyIn("CSV", "3,03/25/2024\n4,2024-03-04\n5,4 Mar 2024\n6,4/4/2024\n");
+        assertThat(readNotes())
+                .containsExactly(
+                        "1|2024-03-04", "2|2024-04-03", "3|2024-03-25", "4|2024-03-04", "5|2024-03-04", "6|2024-04-04");
+    }
+
+    @Test
+    void outputOmitsGeneratedColumnsAndRefusesViews() throws IOException {
+        client.queryRows("INSERT INTO notes VALUES (1, 'a'); CREATE VIEW ids AS SELECT id FROM notes");
+        List<String> expected = client.query("COPY notes TO STDOUT");
+        client.queryRows("ALTER TABLE notes ADD twice int GENERATED ALWAYS AS (id * 2) STORED");
+        assertThat(client.query("COPY notes TO STDOUT")).isEqualTo(expected).contains("C:COPY 1");
+        assertThat(client.query("COPY notes (twice) TO STDOUT")).startsWith("E:42P10");
+        assertThat(client.query("COPY ids TO STDOUT")).startsWith("E:42809");
+        assertThat(client.query("DO $$ BEGIN EXECUTE 'COPY notes (id) TO STDOUT'; END $$"))
+                .startsWith("E:0A000");
+    }
 }

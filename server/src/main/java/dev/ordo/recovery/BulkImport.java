@@ -12,6 +12,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Write;
@@ -48,7 +49,11 @@ public final class BulkImport {
      * @param target what follows COPY in SQL: a table, and optionally a list of its columns
      * @param options the content of COPY's option list, such as {@code FORMAT csv, HEADER}; may be empty
      */
-    public record Source(String target, String options, ByteSource data) {}
+    public record Source(String target, String options, DateOrder dateOrder, ByteSource data) {
+        public Source(String target, String options, ByteSource data) {
+            this(target, options, DateOrder.UNSPECIFIED, data);
+        }
+    }
 
     private final SqlEngine sqlEngine = new SqlEngine(SiteObjects.NONE);
     private final long timestamp = DateTimes.fromInstant(Instant.now());
@@ -78,7 +83,7 @@ public final class BulkImport {
             bulkImport.createSchema(password, schema);
             for (int index = 0; index < sources.size(); index++) {
                 try (InputStream input = sources.get(index).data().openStream()) {
-                    bulkImport.importTable(copies.get(index), input);
+                    bulkImport.importTable(copies.get(index), sources.get(index).dateOrder(), input);
                 }
             }
             progress.accept("Verifying the files");
@@ -118,12 +123,12 @@ public final class BulkImport {
         }
     }
 
-    private void importTable(Copy copy, InputStream input) throws IOException {
+    private void importTable(Copy copy, DateOrder dateOrder, InputStream input) throws IOException {
         Path workDirectory = Files.createDirectory(storeDirectory.resolveSibling("runs"));
         try (BulkLoader loader = new BulkLoader(workDirectory, StoreFiles.readSeqno(storeDirectory))) {
             try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
                     Snapshot snapshot = store.acquireSnapshot()) {
-                TableImport table = new TableImport(sqlEngine, snapshot, copy, loader, timestamp, progress);
+                TableImport table = new TableImport(sqlEngine, snapshot, copy, dateOrder, loader, timestamp, progress);
                 nextRowId = table.loadRows(input, nextRowId);
                 commit(store, table.finishSequences());
             }

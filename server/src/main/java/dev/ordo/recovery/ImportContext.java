@@ -4,6 +4,7 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.StateMachine;
@@ -19,6 +20,7 @@ final class ImportContext implements ExecutionContext {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final long timestamp;
+    private DateOrder dateOrder = DateOrder.MDY;
     private final ToLongFunction<Sequence> sequences;
     private final DeferredConstraints deferredConstraints = new DeferredConstraints();
     private long nextRowId;
@@ -45,6 +47,15 @@ final class ImportContext implements ExecutionContext {
     @Override
     public List<String> getSearchPath() {
         return SEARCH_PATH;
+    }
+
+    void setDateOrder(DateOrder newDateOrder) {
+        dateOrder = newDateOrder;
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return dateOrder;
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Write;
@@ -72,6 +73,7 @@ final class TableImport {
             SqlEngine sqlEngine,
             StoreReader state,
             Copy copy,
+            DateOrder dateOrder,
             BulkLoader loader,
             long timestamp,
             Consumer<String> progress) {
@@ -96,6 +98,7 @@ final class TableImport {
         }
         List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
         this.decoder = new CopyRowDecoder(table.name(), columns, CopyOptions.parse(copy.options(), columnNames, true));
+        context.setDateOrder(dateOrder);
         this.valueContext = sqlEngine.createValueContext(transaction, context);
     }
 

@@ -5,6 +5,7 @@ import dev.ordo.recovery.Backup;
 import dev.ordo.recovery.BulkImport;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.DateOrder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
@@ -44,6 +45,12 @@ public final class ImportCommand implements Callable<Integer> {
             paramLabel = "OPTIONS",
             description = "COPY's options, such as 'FORMAT csv, HEADER' (default: its text format).")
     String copyOptions = "";
+
+    @Option(
+            names = "--date-order",
+            paramLabel = "DMY|MDY",
+            description = "How to read a date such as 04/03/2024 (default: refuse it).")
+    DateOrder dateOrder = DateOrder.UNSPECIFIED;
 
     @Parameters(
             paramLabel = "TABLE=FILE",
@@ -90,6 +97,6 @@ public final class ImportCommand implements Callable<Integer> {
                     "expected TABLE=FILE with a readable file, found '%s'".formatted(argument));
         }
         return new BulkImport.Source(
-                argument.substring(0, separator), copyOptions, MoreFiles.asByteSource(Path.of(file)));
+                argument.substring(0, separator), copyOptions, dateOrder, MoreFiles.asByteSource(Path.of(file)));
     }
 }

@@ -1,7 +1,9 @@
 package dev.ordo.session.settings;
 
+import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateOrder;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ public final class SessionSettings {
         Setting setting = Setting.find(name);
         if (setting != null) {
             String canonicalValue = value == null ? resetValues.get(setting) : setting.parseValue(value);
+            if (setting == Setting.DATE_STYLE && value != null && canonicalValue.equals(DateOrder.UNSPECIFIED.name())) {
+                return; // A style without an order keeps the current order.
+            }
             update(values -> values.with(setting, canonicalValue), isLocal || setting == Setting.TRANSACTION_READ_ONLY);
             return;
         }
@@ -100,6 +105,9 @@ public final class SessionSettings {
     }
 
     public static SqlException createUnknownSettingError(String name) {
+        if (PostgresNames.SETTINGS.contains(name.toLowerCase(Locale.ROOT))) {
+            return SqlException.unsupported("the configuration parameter " + name);
+        }
         return new SqlException(
                 SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"".formatted(name));
     }

@@ -5,6 +5,7 @@ import static dev.ordo.session.settings.SettingParsers.chooseFrom;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.SqlTimeZone;
 import java.util.Arrays;
 import java.util.List;
@@ -26,10 +27,11 @@ public enum Setting {
 
     APPLICATION_NAME("application_name", "", SettingParsers::parseIdentifier),
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", SettingParsers::parseMessageLevel),
+    DATE_STYLE("DateStyle", DateOrder.UNSPECIFIED.name(), SettingParsers::parseDateStyle),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingParsers::parseBoolean),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "10min", SettingParsers::parseDuration),
     IDLE_SESSION_TIMEOUT("idle_session_timeout", "0", SettingParsers::parseDuration),
-    INTERVAL_STYLE("IntervalStyle", "postgres", chooseFrom("postgres", "iso_8601")),
+    INTERVAL_STYLE("IntervalStyle", "postgres", SettingParsers::parseIntervalStyle),
     LOCK_TIMEOUT("lock_timeout", "0", SettingParsers::parseDuration),
     LOG_MIN_DURATION_STATEMENT(
             "log_min_duration_statement",
@@ -45,7 +47,7 @@ public enum Setting {
     // Settings with one supported behavior.
     BYTEA_OUTPUT("bytea_output", "hex", allowOnly("hex")),
     CLIENT_ENCODING("client_encoding", "UTF8", SettingParsers::parseClientEncoding),
-    DATE_STYLE("DateStyle", "ISO, MDY", SettingParsers::parseDateStyle),
+
     DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", allowOnly("heap")),
     DEFAULT_TABLESPACE("default_tablespace", "", allowOnly("")),
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "serializable", SettingParsers::parseIsolation),
@@ -60,6 +62,15 @@ public enum Setting {
     CHECK_FUNCTION_BODIES("check_function_bodies", "on", SettingParsers::parseBoolean),
     DEADLOCK_TIMEOUT("deadlock_timeout", "1s", SettingParsers::parseDuration),
     DEFAULT_TRANSACTION_DEFERRABLE("default_transaction_deferrable", "off", SettingParsers::parseBoolean),
+    ENABLE_BITMAPSCAN("enable_bitmapscan", "on", SettingParsers::parseBoolean),
+    ENABLE_HASHAGG("enable_hashagg", "on", SettingParsers::parseBoolean),
+    ENABLE_HASHJOIN("enable_hashjoin", "on", SettingParsers::parseBoolean),
+    ENABLE_INDEXONLYSCAN("enable_indexonlyscan", "on", SettingParsers::parseBoolean),
+    ENABLE_INDEXSCAN("enable_indexscan", "on", SettingParsers::parseBoolean),
+    ENABLE_MERGEJOIN("enable_mergejoin", "on", SettingParsers::parseBoolean),
+    ENABLE_NESTLOOP("enable_nestloop", "on", SettingParsers::parseBoolean),
+    ENABLE_SEQSCAN("enable_seqscan", "on", SettingParsers::parseBoolean),
+    ENABLE_SORT("enable_sort", "on", SettingParsers::parseBoolean),
     ESCAPE_STRING_WARNING("escape_string_warning", "on", SettingParsers::parseBoolean),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", UnaryOperator.identity()),
     JIT("jit", "off", SettingParsers::parseBoolean),
@@ -68,6 +79,7 @@ public enum Setting {
     ROW_SECURITY("row_security", "on", SettingParsers::parseBoolean),
     SYNCHRONIZE_SEQSCANS("synchronize_seqscans", "off", SettingParsers::parseBoolean),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", chooseFrom("on", "off", "local", "remote_write", "remote_apply")),
+    TRANSACTION_DEFERRABLE("transaction_deferrable", "off", SettingParsers::parseBoolean),
     WORK_MEM("work_mem", "4MB", UnaryOperator.identity()),
     XMLOPTION("xmloption", "content", chooseFrom("content", "document")),
 

@@ -4,9 +4,12 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateOrder;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,13 +89,28 @@ final class SettingParsers {
         };
     }
 
+    /** Returns the name of a {@link DateOrder}. */
     static String parseDateStyle(String value) {
+        Set<DateOrder> orders = EnumSet.noneOf(DateOrder.class);
         for (String item : Splitter.on(',').trimResults().split(value.toLowerCase(Locale.ROOT))) {
-            if (!List.of("iso", "mdy", "us").contains(item)) {
-                throw SqlException.unsupported("A date style other than \"ISO, MDY\"");
+            switch (item) {
+                case "iso" -> {}
+                case "mdy", "us", "noneuro", "noneuropean" -> orders.add(DateOrder.MDY);
+                case "dmy", "euro", "european" -> orders.add(DateOrder.DMY);
+                default -> throw SqlException.unsupported("A date style other than \"ISO, MDY\" and \"ISO, DMY\"");
             }
         }
-        return "ISO, MDY";
+        if (orders.size() > 1) {
+            throw createError("The value must not have both DMY and MDY.");
+        }
+        return orders.stream().findFirst().orElse(DateOrder.UNSPECIFIED).name();
+    }
+
+    static String parseIntervalStyle(String value) {
+        if (value.equalsIgnoreCase("postgres_verbose")) {
+            throw SqlException.unsupported("This interval style");
+        }
+        return choose(value, List.of("postgres", "iso_8601", "sql_standard"));
     }
 
     static String parseDuration(String value) {

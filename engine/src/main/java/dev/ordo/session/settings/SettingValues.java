@@ -2,6 +2,7 @@ package dev.ordo.session.settings;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.ReadConsistency;
@@ -131,6 +132,10 @@ public final class SettingValues {
 
     public IntervalStyle getIntervalStyle() {
         return intervalStyle;
+    }
+
+    public DateOrder getDateOrder() {
+        return DateOrder.valueOf(get(Setting.DATE_STYLE));
     }
 
     public SqlTimeZone getTimeZone() {

@@ -18,6 +18,10 @@ public sealed interface AlterTableAction {
     /** SET DEFAULT, or DROP DEFAULT if {@code value} is null. */
     record SetDefault(String column, @Nullable SourceExpression value) implements AlterTableAction {}
 
+    /** {@code SET EXPRESSION AS (value) NOT VALID}, or DROP EXPRESSION if {@code value} is null. */
+    record SetExpression(String column, @Nullable SourceExpression value, boolean ifExists)
+            implements AlterTableAction {}
+
     /** SET NOT NULL or DROP NOT NULL. */
     record SetNotNull(String column, boolean notNull) implements AlterTableAction {}
 

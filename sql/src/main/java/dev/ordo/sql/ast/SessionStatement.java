@@ -62,6 +62,9 @@ public sealed interface SessionStatement extends Statement {
     /** {@code EXECUTE name [(arguments)]}. */
     record Execute(String name, List<SourceExpression> arguments) implements SessionStatement {}
 
+    /** CREATE TABLE AS EXECUTE. The statement's text is {@code prefix}, that of {@code source}, and {@code suffix}. */
+    record CreateTableAsExecute(String prefix, Execute source, String suffix) implements SessionStatement {}
+
     /** DEALLOCATE; a null {@code name} is ALL. */
     record Deallocate(@Nullable String name) implements SessionStatement {}
 

@@ -236,6 +236,31 @@ final class ColumnCommands {
         putDefault(table, column, action.value());
     }
 
+    /** Starts or ends the generation of a column by every later write. Stored values stay as they are. */
+    void setExpression(Table table, AlterTableAction.SetExpression action) {
+        Column column = table.getColumn(action.column());
+        if (action.value() == null) {
+            if (column.generation() == null) {
+                context.skipOrThrow(
+                        action.ifExists(),
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        describe(table, column) + " is not a stored generated column");
+            }
+            context.editor.put(table.withColumn(column.withGeneration(null)));
+            return;
+        }
+        if (column.defaultValue() != null
+                || table.foreignKeys().stream().anyMatch(key -> key.columnIds().contains(column.id()))) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    describe(table, column) + " must have no default and no foreign key before it can be generated");
+        }
+        Table newTable = table.withColumn(column.withGeneration(
+                context.prepareForStorage(table, action.value(), ExpressionKind.IMMUTABLE, column.type())));
+        checkGenerations(newTable);
+        context.editor.put(newTable);
+    }
+
     void setNotNull(Table table, Column column, boolean notNull) {
         Index primaryKey = table.findPrimaryKey();
         if (notNull && !column.notNull()) {

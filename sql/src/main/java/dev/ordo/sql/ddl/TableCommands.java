@@ -138,6 +138,7 @@ final class TableCommands {
             case AlterTableAction.SetDefault set
             when set.value() == null && oldTable.findColumn(set.column()) != null -> 0;
             case AlterTableAction.SetNotNull set when !set.notNull() && oldTable.findColumn(set.column()) != null -> 0;
+            case AlterTableAction.SetExpression set when set.value() == null -> 0;
             case AlterTableAction.SetType _ -> 1;
             case AlterTableAction.AddColumn _ -> 2;
             case AlterTableAction.AddConstraint _, AlterTableAction.ValidateConstraint _ -> LAST_ACTION_RANK;
@@ -155,6 +156,7 @@ final class TableCommands {
             case AlterTableAction.SetNotNull set ->
                 columns.setNotNull(table, table.getColumn(set.column()), set.notNull());
             case AlterTableAction.SetType set -> typeChanges.add(new ColumnTypeChange(context, table, set));
+            case AlterTableAction.SetExpression set -> columns.setExpression(table, set);
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);

@@ -17,6 +17,10 @@ final class TableStorage {
     }
 
     void truncate(Table table) {
+        // An empty table needs no schema change, which would conflict with the other jobs of a parallel restore.
+        if (!context.support.withUnrecordedReads().hasMoreRowsThan(table, 0) && context.isEmpty(table)) {
+            return;
+        }
         context.editor.put(allocateStorage(table));
         deleteStorage(table);
     }

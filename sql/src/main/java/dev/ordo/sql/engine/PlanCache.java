@@ -8,6 +8,7 @@ import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
@@ -261,6 +262,12 @@ final class PlanCache implements StatementRunner {
             case DdlStatement ddl -> new UtilityPlans.Ddl(ddl, engine);
             case SessionStatement.SetVariable set when !set.values().isEmpty() -> new UtilityPlans.SetVariable(set);
             case SessionStatement.SetConstraints set -> new UtilityPlans.SetConstraints(set, engine);
+            case SessionStatement.Copy copy
+            when !copy.isFrom() && copy.table() != null && planner.isTopLevel() ->
+                planner.planCopyOut(copy.table(), copy.columns());
+            case SessionStatement.DeclareCursor cursor
+            when planner.isTopLevel() ->
+                planner.planLockingCursor((Query) cursor.query().statement());
             case SessionStatement _ ->
                 throw SqlException.unsupported("a transaction or session command in this context");
         };

@@ -14,6 +14,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.system.ObjectNames;
+import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
@@ -218,7 +219,8 @@ public final class Execution implements CatalogContext, ExecutionContext {
         depth += levelCount;
     }
 
-    int getDepth() {
+    /** Returns the plan levels of the running statements and calls, which is 0 while a client's statement is prepared. */
+    public int getDepth() {
         return depth;
     }
 
@@ -338,6 +340,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public IntervalStyle getIntervalStyle() {
         return context.getIntervalStyle();
+    }
+
+    @Override
+    public DateOrder getDateOrder() {
+        return context.getDateOrder();
     }
 
     @Override

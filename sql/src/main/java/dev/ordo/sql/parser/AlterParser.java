@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ObjectName.Kind;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SequenceOption;
+import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.ast.TypeName;
 import java.util.ArrayList;
@@ -160,6 +161,13 @@ final class AlterParser {
         if (tokens.accept("set", "default")) {
             return new AlterTableAction.SetDefault(column, parser.parseSourceExpression());
         }
+        if (tokens.accept("set", "expression", "as")) {
+            SourceExpression value = elements.parseParenthesizedExpression();
+            if (!tokens.accept("not", "valid")) {
+                throw tokens.createUnsupportedError("SET EXPRESSION without NOT VALID");
+            }
+            return new AlterTableAction.SetExpression(column, value, false);
+        }
         if (tokens.accept("set", "not", "null")) {
             return new AlterTableAction.SetNotNull(column, true);
         }
@@ -175,7 +183,9 @@ final class AlterParser {
         if (tokens.accept("identity")) {
             return new AlterTableAction.DropIdentity(column, tokens.accept("if", "exists"));
         }
-        tokens.rejectAny("ALTER COLUMN ... DROP ", "expression");
+        if (tokens.accept("expression")) {
+            return new AlterTableAction.SetExpression(column, null, tokens.accept("if", "exists"));
+        }
         tokens.expect("not", "null");
         return new AlterTableAction.SetNotNull(column, false);
     }

@@ -135,9 +135,12 @@ final class CommandParser {
             case "start" -> {
                 boolean isForcedOnline = tokens.accept("online");
                 boolean isCreate = tokens.expectAny("create", "alter").equals("create");
-                DdlStatement statement =
+                Statement statement =
                         isCreate ? new CreateParser(parser).parseCreate() : new AlterParser(parser).parseAlter();
-                yield new DdlStatement.StartSchemaChange(statement, isForcedOnline);
+                if (!(statement instanceof DdlStatement ddl)) {
+                    throw tokens.createSyntaxError();
+                }
+                yield new DdlStatement.StartSchemaChange(ddl, isForcedOnline);
             }
             case "step" -> {
                 int oid = parsePositiveInteger();

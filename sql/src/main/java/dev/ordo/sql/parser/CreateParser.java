@@ -4,13 +4,15 @@ import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.IndexElement;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.ast.TableConstraint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Parses what follows CREATE. */
 final class CreateParser {
@@ -26,7 +28,7 @@ final class CreateParser {
         this.tokens = parser.tokens;
     }
 
-    DdlStatement parseCreate() {
+    Statement parseCreate() {
         boolean orReplace = tokens.accept("or", "replace");
         if (tokens.isAtAny("function", "procedure")) {
             return new RoutineParser(parser).parseCreateRoutine(orReplace);
@@ -67,7 +69,7 @@ final class CreateParser {
         return tokens.accept("if", "not", "exists");
     }
 
-    private DdlStatement parseCreateTable() {
+    private Statement parseCreateTable() {
         boolean ifNotExists = parseIfNotExists();
         QualifiedName name = tokens.expectQualifiedName();
         tokens.rejectAny("CREATE TABLE ... ", "of", "partition");
@@ -104,13 +106,25 @@ final class CreateParser {
         new TableElementParser(parser).skipStorageClauses();
     }
 
-    private DdlStatement parseCreateTableAs(QualifiedName name, boolean ifNotExists) {
+    private Statement parseCreateTableAs(QualifiedName name, boolean ifNotExists) {
         List<String> columnNames = tokens.parseOptionalIdentifierList();
         skipTableOptions();
         tokens.expect("as");
-        Query query = parser.queries.parseQuery();
-        boolean withData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
-        return new DdlStatement.CreateTableAs(name, ifNotExists, columnNames, query, withData);
+        if (tokens.isAt("execute")) {
+            String prefix = "CREATE TABLE " + (ifNotExists ? "IF NOT EXISTS " : "") + Identifiers.quote(name)
+                    + (columnNames.isEmpty()
+                            ? ""
+                            : columnNames.stream().map(Identifiers::quote).collect(Collectors.joining(", ", " (", ")")))
+                    + " AS ";
+            return new SessionStatement.CreateTableAsExecute(
+                    prefix, (SessionStatement.Execute) parser.parseStatement(), parseWithData() ? "" : " WITH NO DATA");
+        }
+        return new DdlStatement.CreateTableAs(
+                name, ifNotExists, columnNames, parser.queries.parseQuery(), parseWithData());
+    }
+
+    private boolean parseWithData() {
+        return tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
     }
 
     private DdlStatement parseCreateIndex(boolean isUnique) {

@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import com.google.errorprone.annotations.FormatMethod;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
@@ -70,6 +71,10 @@ final class Binder {
 
     /** Grows with each construct whose evaluation must not be repeated or omitted. */
     int volatileCount;
+
+    /** The query whose result gets the versions of its locked rows as a last column. */
+    @Nullable
+    Query lockingCursorQuery;
 
     int tableScanCount;
     boolean isImmutable = true;

@@ -10,6 +10,7 @@ import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
@@ -70,7 +71,7 @@ final class ModificationBinder {
     }
 
     /** Returns the columns of table called names. */
-    static List<Column> getColumns(Table table, List<String> names) {
+    static List<Column> getColumns(Relation table, List<String> names) {
         List<Column> columns = new ArrayList<>();
         for (String name : names) {
             Column column = getColumn(table, name);
@@ -86,7 +87,7 @@ final class ModificationBinder {
         return Binder.createError(SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
     }
 
-    private static Column getColumn(Table table, String name) {
+    private static Column getColumn(Relation table, String name) {
         Column column = table.findColumn(name);
         if (column == null) {
             throw Binder.createError(

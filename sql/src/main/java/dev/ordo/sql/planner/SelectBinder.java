@@ -10,7 +10,9 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.ProjectSet;
+import dev.ordo.sql.executor.RowVersions;
 import dev.ordo.sql.executor.Scalar;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -54,6 +56,7 @@ final class SelectBinder {
         targets = block.bindAt(
                 SelectBlock.Position.OUTPUT,
                 () -> createBinder("the select list").bindItems(select.items()));
+        addRowVersions();
         columnCount = targets.size();
         if (columnCount > MAX_COLUMN_COUNT) {
             throw Binder.createError(
@@ -100,6 +103,25 @@ final class SelectBinder {
                         distinctKeys,
                         claimedKeySlots,
                         expandsSetsLast ? block.setCalls : List.of());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void addRowVersions() {
+        if (query != binder.lockingCursorQuery) {
+            return;
+        }
+        List<Scalar> keys = new ArrayList<>();
+        for (Scope.RangeVariable variable : from.variables()) {
+            Source.TableRows rows = variable.table();
+            if (rows != null
+                    && query.locking().stream()
+                            .anyMatch(clause ->
+                                    clause.tables().isEmpty() || clause.tables().contains(variable.name()))) {
+                keys.add(binder.readColumn(
+                        new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
+            }
+        }
+        targets.add(new NamedValue("versions", new RowVersions(keys)));
     }
 
     private ExpressionBinder createBinder(String clauseName) {

@@ -5,13 +5,19 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SelectItem;
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.DmlPlan;
@@ -31,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Plans one statement. An instance serves one call. */
 public final class StatementPlanner {
     private final Binder binder;
+    private final boolean isTopLevel;
 
     /**
      * @param parameterTypes the type of each parameter, or unknown where it is to be inferred
@@ -38,6 +45,7 @@ public final class StatementPlanner {
      */
     public StatementPlanner(
             Environment environment, Execution execution, List<SqlType> parameterTypes, @Nullable Variables variables) {
+        this.isTopLevel = execution.getDepth() == 0;
         this.binder = new Binder(
                 environment,
                 environment.getCatalog().getRole(execution.getRoleName()),
@@ -65,6 +73,60 @@ public final class StatementPlanner {
             case DmlStatement.Delete _ -> "DELETE ";
         };
         return createPlan(query, statement instanceof Query || !query.columns().isEmpty(), tagPrefix);
+    }
+
+    /** Returns whether the statement comes from a client rather than from a routine. */
+    public boolean isTopLevel() {
+        return isTopLevel;
+    }
+
+    /** Plans the query of COPY TO for a table. */
+    public DmlPlan planCopyOut(QualifiedName tableName, List<String> columnNames) {
+        Relation relation = binder.catalog.getRelation(tableName, binder.searchPath);
+        if (relation instanceof View || relation instanceof Sequence) {
+            throw Binder.createError(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "cannot copy from %s \"%s\"",
+                            AccessControl.describeKind(relation),
+                            tableName)
+                    .withHint("Use COPY (SELECT ...) TO.");
+        }
+        List<SelectItem> items = getCopyColumns(relation, columnNames).stream()
+                .map(column -> new SelectItem(Expression.ColumnReference.of(column.name()), null))
+                .toList();
+        binder.denyReplay("COPY");
+        return planDml(Query.of(new Query.Select(
+                false,
+                List.of(),
+                items,
+                List.of(new FromItem.Relation(tableName, null)),
+                null,
+                List.of(),
+                null,
+                List.of())));
+    }
+
+    /** Returns the columns called columnNames, or all that are not generated if the list is empty. */
+    private static List<Column> getCopyColumns(Relation relation, List<String> columnNames) {
+        List<Column> columns = ModificationBinder.getColumns(relation, columnNames);
+        for (Column column : columns) {
+            if (column.generation() != null) {
+                throw Binder.createError(
+                        SqlState.INVALID_COLUMN_REFERENCE, "column \"%s\" is a generated column", column.name());
+            }
+        }
+        return !columns.isEmpty()
+                ? columns
+                : relation.columns().stream()
+                        .filter(column -> column.generation() == null)
+                        .toList();
+    }
+
+    /** Plans query, which has a locking clause, with the {@link RowVersions} of its locked rows as a further column. */
+    public DmlPlan planLockingCursor(Query query) {
+        binder.denyReplay("a cursor with a locking clause");
+        binder.lockingCursorQuery = query;
+        return planDml(query);
     }
 
     /** Plans CALL. Its result is one row of the output parameters, if there are any. */
@@ -133,18 +195,11 @@ public final class StatementPlanner {
     /** As the other overload, for a table whose storage may differ from the catalog's. */
     public RowInserter openInserter(Table table, List<String> columnNames, Execution execution) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
-        List<Column> columns = columnNames.isEmpty()
-                ? table.columns().stream()
-                        .filter(column -> column.generation() == null)
-                        .toList()
-                : ModificationBinder.getColumns(table, columnNames);
+        List<Column> columns = getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
         for (Column column : table.columns()) {
             int index = columns.indexOf(column);
-            if (index >= 0 && column.generation() != null) {
-                throw Binder.createError(
-                        SqlState.INVALID_COLUMN_REFERENCE, "column \"%s\" is a generated column", column.name());
-            }
+
             values.add(
                     index < 0
                             ? TableCompiler.bindDefault(binder, table, column)

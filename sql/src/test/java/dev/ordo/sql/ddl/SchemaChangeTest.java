@@ -176,4 +176,21 @@ class SchemaChangeTest {
     void refusesToCancelAnUnknownChange() {
         assertThat(getErrorCode("SCHEMA CHANGE CANCEL 123456")).isEqualTo("42704");
     }
+
+    @Test
+    void documentedTypeChangeKeepsWritesBetweenItsSteps() {
+        List<String> steps = List.of(
+                "ALTER TABLE t ADD new_code numeric, ALTER new_code SET EXPRESSION AS (code) NOT VALID",
+                "UPDATE t SET new_code = DEFAULT WHERE id <= 2500",
+                "UPDATE t SET new_code = DEFAULT WHERE id > 2500",
+                "ALTER TABLE t ADD CHECK (new_code IS NOT DISTINCT FROM code::numeric)",
+                "BEGIN; ALTER TABLE t ALTER new_code DROP EXPRESSION, DROP code; ALTER TABLE t RENAME new_code TO code; COMMIT");
+        for (String step : steps) {
+            database.executeScript(step);
+            database.execute("UPDATE t SET code = code + 1 WHERE id IN (1, 5000)");
+        }
+
+        assertThat(database.query("SELECT pg_typeof(code) || ' ' || sum(code - id) FROM t GROUP BY pg_typeof(code)"))
+                .containsExactly("numeric 10");
+    }
 }

@@ -1,0 +1,108 @@
+package dev.ordo.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SessionStatement.DeclareCursor;
+import dev.ordo.sql.ast.SessionStatement.Fetch;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.Transaction;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** DECLARE, FETCH, MOVE and CLOSE. */
+final class CursorCommands {
+    private final SessionObjects objects;
+    private final TransactionBlock block;
+    private final StatementPreparer preparer;
+
+    CursorCommands(SessionObjects objects, TransactionBlock block, StatementPreparer preparer) {
+        this.objects = objects;
+        this.block = block;
+        this.preparer = preparer;
+    }
+
+    String declareCursor(DeclareCursor declaration, Portal portal, ReadMode mode) {
+        PreparedSql query = requireNonNull(portal.statement.sql());
+        if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
+            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
+        }
+        Portal cursor = preparer.createPortal(
+                new PreparedStatement(query, null, query.getParameterTypes(), 0, query.getText(), null),
+                portal.parameters,
+                Formats.TEXT);
+        Query syntax = (Query) declaration.query().statement();
+        // A query without a table has no rows to fix now, and its volatile functions see the writes up to the first
+        // FETCH.
+        if (query.isReadOnly()
+                || !SyntaxTrees.findAll(syntax, FromItem.Relation.class).isEmpty()) {
+            cursor.hasRowVersions = !syntax.locking().isEmpty() && !declaration.withHold();
+            Transaction transaction = block.beginStatement();
+            cursor.setResult(transaction.execute(
+                    cursor.hasRowVersions
+                            ? transaction.prepare(portal.statement.text(), query.getParameterTypes(), mode)
+                            : query,
+                    portal.parameters,
+                    mode));
+            block.markResultsReceived();
+        } else {
+            cursor.startsAtFetch = true;
+        }
+        objects.addPortal(declaration.name(), cursor);
+        if (declaration.withHold()) {
+            cursor.ownTransaction = block.detachTransaction();
+        }
+        return "DECLARE CURSOR";
+    }
+
+    @Nullable
+    Suspension fetch(Fetch fetch, Portal portal, ReadMode mode) {
+        Portal cursor = objects.getPortal(fetch.cursorName());
+        if ((cursor.result == null && !cursor.startsAtFetch)
+                || cursor.isComplete
+                || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
+            throw new SqlException(
+                    SqlState.INVALID_CURSOR_STATE, "\"%s\" is not an open cursor".formatted(fetch.cursorName()));
+        }
+        Suspension suspension = block.awaitFetch(cursor);
+        if (suspension != null) {
+            return suspension;
+        }
+        if (cursor.result == null) {
+            cursor.setResult(
+                    block.beginStatement().execute(requireNonNull(cursor.statement.sql()), cursor.parameters, mode));
+            block.markResultsReceived();
+        }
+        StatementResult rows = requireNonNull(cursor.result);
+        portal.result = new FetchResult(fetch, cursor.hasRowVersions ? () -> nextUnchangedRow(rows) : rows::nextRow);
+        portal.isStreaming = cursor.isStreaming || cursor.hasRowVersions;
+        return null;
+    }
+
+    /** Skips the rows that the transaction has changed since it read them, and removes the column of row versions. */
+    private @Nullable Object @Nullable [] nextUnchangedRow(StatementResult rows) {
+        for (@Nullable Object[] row = rows.nextRow(); row != null; row = rows.nextRow()) {
+            if (block.getTransaction().hasRowVersions(requireNonNull(row[row.length - 1]))) {
+                return Arrays.copyOf(row, row.length - 1);
+            }
+        }
+        return null;
+    }
+
+    String closeCursor(@Nullable String name) {
+        if (name == null) {
+            objects.closeAllPortals();
+            return "CLOSE CURSOR ALL";
+        }
+        objects.getPortal(name);
+        objects.closePortal(name);
+        return "CLOSE CURSOR";
+    }
+}
