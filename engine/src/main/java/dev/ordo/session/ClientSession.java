@@ -162,6 +162,7 @@ public final class ClientSession implements AutoCloseable {
                             formats.isBinary(index),
                             bytes,
                             block.valueContext);
+                    context.memory.keepValue();
                 }
             } catch (SqlException e) {
                 throw e.withContext("parameter $" + (index + 1));
@@ -324,6 +325,7 @@ public final class ClientSession implements AutoCloseable {
         copyCommands.endLoad();
         block.close();
         context.memory.releaseText();
+        context.memory.releaseValues();
         context.engine.getSessions().unregister(context.activity);
     }
 

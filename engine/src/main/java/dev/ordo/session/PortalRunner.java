@@ -9,12 +9,16 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Executes portals and writes their results. It runs one Execute message, or one simple statement, at a time. */
 final class PortalRunner {
     private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
+
+    /** A row on its way out exists as values, and in a buffer that is copied when it grows. */
+    private static final int OUTPUT_COPY_COUNT = 4;
 
     private final SessionContext context;
     private final ResponseWriter writer;
@@ -145,6 +149,9 @@ final class PortalRunner {
             if (row == null) {
                 complete(portal, result, maxRowCount);
                 return null;
+            }
+            if (portal.isStreaming) {
+                context.memory.reserveValue(OUTPUT_COPY_COUNT * HeapEstimates.estimateRowBytes(row));
             }
             if (portal.copyEncoder != null) {
                 portal.copyEncoder.writeRow(row, block.valueContext);

@@ -8,7 +8,7 @@ import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.SessionActivity;
 import dev.ordo.transaction.activity.SessionRegistry;
 
-/** Accounts for the heap of one session: what it keeps toward the registry, and a long text toward the site's budget. */
+/** Accounts for the heap of one session: what it keeps toward the registry, long texts and values toward the site's budget. */
 final class SessionMemory {
     /** The registry hears of changes in steps of this size, so that ordinary requests never take its lock. */
     private static final int STEP_BYTES = SessionRegistry.SESSION_BYTES;
@@ -17,10 +17,17 @@ final class SessionMemory {
     private static final int MAX_UNRESERVED_TEXT_LENGTH = 2048;
 
     private static final int NAMED_OBJECT_BYTES = 160;
+    private static final int VALUE_STEP_BYTES = 64 << 10;
 
     private final SessionRegistry registry;
     private final SessionActivity activity;
     private final MemoryReservation textReservation;
+    private final MemoryReservation valueReservation;
+
+    /** The decoded parameters so far, and the largest value or row that has been under construction since. */
+    private long keptValueBytes;
+
+    private long peakValueBytes;
     private long planBytes;
     private long statementBytes;
     private long reportedBytes;
@@ -29,6 +36,7 @@ final class SessionMemory {
         this.registry = engine.getSessions();
         this.activity = activity;
         this.textReservation = engine.createMemoryReservation();
+        this.valueReservation = engine.createMemoryReservation();
     }
 
     /** Returns the size of a long text's plan, and 0 for a short one. */
@@ -43,6 +51,26 @@ final class SessionMemory {
 
     void releaseText() {
         textReservation.resize(0);
+    }
+
+    /** Reserves byteCount for a parameter, a COPY field or an output row until {@link #releaseValues}, or throws 53200. */
+    void reserveValue(long byteCount) {
+        if (byteCount > peakValueBytes + VALUE_STEP_BYTES) {
+            valueReservation.resize(keptValueBytes + byteCount);
+            peakValueBytes = byteCount;
+        }
+    }
+
+    /** Makes later values add to the last one. */
+    void keepValue() {
+        keptValueBytes += peakValueBytes;
+        peakValueBytes = 0;
+    }
+
+    void releaseValues() {
+        keptValueBytes = 0;
+        peakValueBytes = 0;
+        valueReservation.resize(0);
     }
 
     /** Accounts for a named statement, or throws 54000. */
@@ -81,6 +109,7 @@ final class SessionMemory {
             registry.addBytes(activity, roundedBytes - reportedBytes);
             reportedBytes = roundedBytes;
         }
+        releaseValues();
     }
 
     private static long estimateSharedBytes(PreparedStatement statement) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The context in which a session decodes parameters and encodes results. */
 final class SessionValueContext implements ValueContext {
-    /** Parameters and COPY fields are outside the memory budget, so their size must be in proportion to the message. */
+    /** Numbers in parameters and COPY fields reserve no memory, so their size must be in proportion to the message. */
     private static final int MAX_IMPLIED_DIGITS = 400;
 
     private final SessionContext context;
@@ -56,6 +56,12 @@ final class SessionValueContext implements ValueContext {
     @Override
     public SqlTimeZone getTimeZone() {
         return context.getTimeZone();
+    }
+
+    @Override
+    public void reserveResult(long byteCount) {
+        ValueContext.super.reserveResult(byteCount);
+        context.memory.reserveValue(2 * byteCount);
     }
 
     @Override

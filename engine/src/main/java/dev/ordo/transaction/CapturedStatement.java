@@ -32,4 +32,11 @@ record CapturedStatement(
         }
         return false;
     }
+
+    boolean hasSettingsOf(OriginContext context) {
+        return roleName.equals(context.getRoleName())
+                && searchPath.equals(context.getSearchPath())
+                && timeZone.equals(context.getTimeZone())
+                && intervalStyle == context.getIntervalStyle();
+    }
 }

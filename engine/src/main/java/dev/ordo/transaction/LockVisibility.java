@@ -14,6 +14,7 @@ import dev.ordo.storage.WouldBlockException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,13 @@ final class LockVisibility {
                 true);
     }
 
-    /** Runs between statements. Throws 40001 if the transaction has waited for a lock and cannot see past it. */
-    void catchUp(RecordingTransaction transaction, long transactionTimestamp, ReadMode mode) {
+    /**
+     * Runs between statements. Throws 40001 if the transaction has waited for a lock and cannot see past it.
+     *
+     * @param reexecution tries to replace transaction by one on the latest snapshot
+     */
+    void catchUp(
+            RecordingTransaction transaction, long transactionTimestamp, ReadMode mode, BooleanSupplier reexecution) {
         if (!isBehind) {
             return;
         }
@@ -64,13 +70,16 @@ final class LockVisibility {
                 true);
         // The read set of a statement that runs again may differ, so the commit must replay it too.
         advanceIfValid(transaction, latest -> replaysIdentically(transaction, transactionTimestamp, latest), false);
-        if (missesPredecessor()) {
+        if (missesPredecessor() && !reexecution.getAsBoolean()) {
+            isBehind = true;
+            hasWaited = true;
             throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
                             "could not serialize access: the transaction read rows before it waited for an advisory lock, and they may have changed")
                     .withHint("Retry the transaction. Take the lock before the first read to avoid this.");
         }
         isBehind = false;
+        hasWaited = false;
     }
 
     private void advanceIfValid(

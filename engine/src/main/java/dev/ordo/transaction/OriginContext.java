@@ -71,6 +71,8 @@ final class OriginContext implements ExecutionContext {
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean isReplayable;
+    private boolean isDenied;
+    private long @Nullable [] repeatedValues;
     private long statementTimestamp;
     private long chargedRowCount;
     private long reservedByteCount;
@@ -98,6 +100,7 @@ final class OriginContext implements ExecutionContext {
         isNonBlocking = mode == ReadMode.NON_BLOCKING;
         // Replay checks constraints in their initial modes.
         isReplayable = deferredConstraints == null || !deferredConstraints.hasChangedModes();
+        isDenied = false;
         modesBeforeStatement = getConstraintModes();
         statementStartNanos = connection.site.scheduler.getNanoTime();
         noticeByteCount = 0;
@@ -211,7 +214,14 @@ final class OriginContext implements ExecutionContext {
         }
     }
 
-    private long capture(long tag, long value) {
+    private long capture(long tag, long freshValue) {
+        long[] repeated = repeatedValues;
+        long value = repeated != null
+                        && capturedLength < repeated.length
+                        && repeated[capturedLength] == tag
+                        && tag != CapturedValues.ADVISORY_LOCK
+                ? repeated[capturedLength + 1]
+                : freshValue;
         if (capturedLength >= 2 * Replayer.MAX_ROW_COUNT) {
             isReplayable = false;
             return value;
@@ -359,7 +369,17 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void denyReplay(String construct) {
-        isReplayable = false;
+        isDenied = true;
+    }
+
+    /** Returns whether the current statement has used SQL outside the replayable subset. */
+    boolean isDenied() {
+        return isDenied;
+    }
+
+    /** Makes the next statement take the captured values of an earlier execution, as far as its calls are the same. */
+    void setRepeatedValues(long @Nullable [] values) {
+        repeatedValues = values;
     }
 
     @Override

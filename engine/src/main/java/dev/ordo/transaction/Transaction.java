@@ -59,6 +59,7 @@ public final class Transaction {
     private final ReadGate gate;
     private final GrowthGate growthGate = new GrowthGate();
     private final OriginContext context;
+    private final Reexecution reexecution;
     private TransactionOptions options;
 
     /** Null before the first statement, and after the end. */
@@ -93,6 +94,7 @@ public final class Transaction {
         this.options = options;
         this.gate = new ReadGate(connection);
         this.context = new OriginContext(connection);
+        this.reexecution = new Reexecution(site, context);
     }
 
     public TransactionOptions getOptions() {
@@ -173,11 +175,10 @@ public final class Transaction {
     public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, ReadMode mode) {
         Operation<PreparedSql> operation =
                 (transaction, sqlContext) -> site.sqlEngine.prepare(text, declaredTypes, transaction, sqlContext);
-        RecordingTransaction current = recording;
+        RecordingTransaction current = recording == null ? null : catchUpWithLocks(mode);
         boolean isConfirmed = isStateConfirmed();
         try {
             if (current != null) {
-                context.lockVisibility.catchUp(current, context.getTransactionTimestamp(), mode);
                 return runGuarded(current, mode, () -> operation.run(current, context));
             }
             return site.readLatest(mode, transaction -> {
@@ -225,8 +226,36 @@ public final class Transaction {
                 current.disableReplay();
             }
         }
-        current.endStep(current.isRecording() ? context.captureStatement(statement, parameters, result) : null);
+        endStep(statement, parameters, current, result);
         return result;
+    }
+
+    private void endStep(
+            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
+        CapturedStatement captured =
+                current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
+        current.endStep(context.isDenied() ? null : captured);
+        if (captured != null && context.isDenied()) {
+            reexecution.addDeniedStatement(current, captured);
+        }
+    }
+
+    /** Returns whether the statements so far have the same results on the latest snapshot, which then replaces theirs. */
+    private boolean tryReexecute() {
+        RecordingTransaction replacement =
+                reexecution.tryReplace(Objects.requireNonNull(recording), (statement, parameters, target, mode) -> {
+                    QueryResult result = runGuarded(target, mode, () -> runStatement(statement, parameters, target));
+                    endStep(statement, parameters, target, result);
+                    return result;
+                });
+        recording = replacement != null ? replacement : recording;
+        return replacement != null;
+    }
+
+    private RecordingTransaction catchUpWithLocks(ReadMode mode) {
+        context.lockVisibility.catchUp(
+                Objects.requireNonNull(recording), context.getTransactionTimestamp(), mode, this::tryReexecute);
+        return Objects.requireNonNull(recording);
     }
 
     /**
@@ -321,6 +350,17 @@ public final class Transaction {
      * a {@link SqlException}. After success, see {@link QueryResult#getReplayedResult} for the held results.
      */
     public CompletableFuture<Long> commit(ReadMode mode) {
+        if (recording != null && hasWrites() && reexecution.isNeededToCommit(recording, mode)) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                throw WouldBlockException.INSTANCE;
+            }
+            try {
+                tryReexecute();
+            } catch (SqlException e) {
+                rollback();
+                return CompletableFuture.failedFuture(e);
+            }
+        }
         RecordingTransaction current = recording;
         if (current == null || !needsOrder()) {
             rollback();
@@ -420,7 +460,7 @@ public final class Transaction {
                     "transaction aborted: its snapshot is older than maxAgeSeconds=%d; split the transaction"
                             .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
         }
-        context.lockVisibility.catchUp(current, context.getTransactionTimestamp(), mode);
+        current = catchUpWithLocks(mode);
         if ((isUpdate || hasWrites()) && Objects.requireNonNull(advance).isDue(nowNanos)) {
             advanceSnapshot(current, mode);
         }

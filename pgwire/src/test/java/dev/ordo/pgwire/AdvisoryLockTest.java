@@ -106,4 +106,14 @@ class AdvisoryLockTest extends ServerFixture {
         assertThat(client.queryRows("SELECT pg_advisory_unlock(1), pg_try_advisory_lock(1)"))
                 .containsExactly("t|t");
     }
+
+    @Test
+    void waiterRepeatsItsEarlierUpdateOnTheRowOfItsPredecessor() throws IOException {
+        client.queryRows("BEGIN; SELECT pg_advisory_xact_lock_shared(1); UPDATE seats SET sold = 5");
+        startWaiter(otherClient, "BEGIN; UPDATE seats SET sold = sold + 1; SELECT pg_advisory_xact_lock(1)");
+        client.queryRows("COMMIT");
+        otherClient.readUntilReady();
+        assertThat(otherClient.queryRows("SELECT sold FROM seats; COMMIT; SELECT sold FROM seats"))
+                .containsExactly("6", "6");
+    }
 }

@@ -49,4 +49,11 @@ class SessionMemoryTest extends ServerFixture {
                         + " FROM generate_series(1, 999) i"))
                 .contains("E:54000");
     }
+
+    @Test
+    void refusesARowThatRepeatsALargeValue() throws IOException {
+        String query = "SELECT " + "x, ".repeat(1600) + "x FROM unnest(ARRAY[repeat('x', 30000000)]) x";
+        assertThat(client.query(query)).contains("E:53200");
+        assertThat(client.queryRows("SELECT length(repeat('x', 30000000))")).containsExactly("30000000");
+    }
 }

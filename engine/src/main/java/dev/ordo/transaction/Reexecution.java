@@ -1,0 +1,122 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.Read;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a transaction's statements again at its origin, on the latest snapshot and with their captured inputs. Unlike
+ * replay it may use all of SQL, and it yields a new read set. It succeeds only if every result stays the same.
+ */
+final class Reexecution {
+    /** Runs one statement as the next step of transaction. */
+    @FunctionalInterface
+    interface StepRunner {
+        QueryResult runStep(
+                PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction transaction, ReadMode mode);
+    }
+
+    private final SiteServices site;
+    private final OriginContext context;
+
+    /** The inputs of the steps that only their SQL bars from replay, such as queries of the catalog. */
+    private @Nullable IdentityHashMap<RecordingTransaction.StepEnd, CapturedStatement> deniedStatements;
+
+    Reexecution(SiteServices site, OriginContext context) {
+        this.site = site;
+        this.context = context;
+    }
+
+    /** Notes the inputs of the last step of transaction. */
+    void addDeniedStatement(RecordingTransaction transaction, CapturedStatement statement) {
+        if (transaction.isReplayable()) {
+            deniedStatements = deniedStatements != null ? deniedStatements : new IdentityHashMap<>();
+            deniedStatements.put(transaction.getSteps().getLast(), statement);
+        }
+    }
+
+    /** Returns whether a schema change is bound to abort transaction, because replay cannot check all of its steps. */
+    boolean isNeededToCommit(RecordingTransaction transaction, ReadMode mode) {
+        if (deniedStatements == null) {
+            return false;
+        }
+        try (Snapshot latest = site.store.acquireSnapshot()) {
+            return !Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey())
+                    .isUnchanged(latest, transaction.getSnapshotSeqno(), mode);
+        }
+    }
+
+    /** Returns the replacement of transaction, which is then released, or null if there is none. It may block. */
+    @Nullable
+    RecordingTransaction tryReplace(RecordingTransaction transaction, StepRunner runner) {
+        List<CapturedStatement> statements = listStatements(transaction);
+        if (statements == null) {
+            return null;
+        }
+        Snapshot latest = site.store.acquireSnapshot();
+        RecordingTransaction replacement = new RecordingTransaction(site, latest, latest, ReadMode.BLOCKING, false);
+        RecordingTransaction unused = replacement;
+        try {
+            for (CapturedStatement captured : statements) {
+                PreparedSql statement = captured.statement();
+                byte[] expectedDigest = Invocation.computeResultDigest(
+                        statement, captured.result().getBuffered());
+                context.setRepeatedValues(captured.capturedValues());
+                QueryResult result = runner.runStep(statement, captured.parameters(), replacement, ReadMode.BLOCKING);
+                result.close();
+                if (!result.isBuffered()
+                        || !Arrays.equals(
+                                expectedDigest, Invocation.computeResultDigest(statement, result.getBuffered()))) {
+                    return null;
+                }
+            }
+            replacement.markResultsReceived();
+            if (transaction.isWriteForbidden()) {
+                replacement.forbidWrites();
+            }
+            unused = transaction;
+            return replacement;
+        } catch (SqlException e) {
+            throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: an earlier statement would now fail with SQLSTATE " + e.code(),
+                            e)
+                    .withHint("Retry the transaction.");
+        } finally {
+            context.setRepeatedValues(null);
+            unused.releaseSnapshot();
+            unused.releaseResources();
+        }
+    }
+
+    /** Returns null unless all steps can be repeated. */
+    private @Nullable List<CapturedStatement> listStatements(RecordingTransaction transaction) {
+        if (!transaction.isRecording() || !transaction.isReplayable()) {
+            return null;
+        }
+        List<CapturedStatement> statements = new ArrayList<>();
+        for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
+            CapturedStatement statement = step.statement() != null || deniedStatements == null
+                    ? step.statement()
+                    : deniedStatements.get(step);
+            if (statement == null
+                    || step.hasUnrecordedReads()
+                    || statement.hasNotices()
+                    || !statement.hasSettingsOf(context)) {
+                return null;
+            }
+            statements.add(statement);
+        }
+        return statements;
+    }
+}
