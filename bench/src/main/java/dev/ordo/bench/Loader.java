@@ -126,4 +126,12 @@ public final class Loader {
             connection.commit();
         }
     }
+
+    /** Declares the counter of the inventory an escrow column, or an ordinary one. */
+    public void setEscrow(boolean isEscrow) throws SQLException {
+        try (var connection = endpoint.connect("bench-escrow");
+                var statement = connection.createStatement()) {
+            statement.execute("ALTER TABLE seat_inventory ALTER COLUMN sold SET (escrow = " + isEscrow + ")");
+        }
+    }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultDigest the result of {@link #computeResultDigest} if the client has received the result, else null
  * @param hasExposedRows whether the client has received rows, and not only a row count
  * @param hasUnrecordedReads whether SKIP LOCKED read rows that are not in the read set
+ * @param escrow null unless it returns an escrow column, or writes after such a statement
  */
 public record Invocation(
         long definitionId,
@@ -29,11 +30,13 @@ public record Invocation(
         long[] capturedValues,
         byte @Nullable [] resultDigest,
         boolean hasExposedRows,
-        boolean hasUnrecordedReads) {
+        boolean hasUnrecordedReads,
+        @Nullable EscrowCapture escrow) {
     private static final int DIGEST_BYTES = 16;
     private static final int IS_RECEIVED = 1;
     private static final int HAS_EXPOSED_ROWS = 2;
     private static final int HAS_UNRECORDED_READS = 4;
+    private static final int HAS_ESCROW = 32;
 
     /** Encodes the parameter values of statement. */
     public static byte[] encodeParameters(PreparedSql statement, @Nullable Object[] values) {
@@ -60,12 +63,17 @@ public record Invocation(
      * Returns the encoded result itself if it is shorter than 16 bytes, else the first 128 bits of its SHA-256. The
      * encoding delimits every value and marks nulls; the column types are in the {@link StatementDefinition}.
      */
-    public static byte[] computeResultDigest(PreparedSql statement, BufferedResult result) {
+    public static byte[] computeResultDigest(
+            PreparedSql statement, BufferedResult result, @Nullable EscrowCapture escrow) {
         List<ResultColumn> columns = statement.getColumns();
         ByteWriter out = new ByteWriter(32).writeVarLong(result.rowCount());
         for (@Nullable Object[] row : result.rows()) {
             for (int i = 0; i < columns.size(); i++) {
-                ValueCodec.encode(out, columns.get(i).type(), row[i]);
+                if (escrow != null && escrow.resultColumns().get(i)) {
+                    out.writeBoolean(row[i] == null);
+                } else {
+                    ValueCodec.encode(out, columns.get(i).type(), row[i]);
+                }
             }
         }
         if (out.size() < DIGEST_BYTES) {
@@ -78,16 +86,22 @@ public record Invocation(
         }
     }
 
+    public boolean returnsEscrowColumn() {
+        return escrow != null && !escrow.resultColumns().isEmpty();
+    }
+
     /** Returns about the size of the encoding. */
     public int getByteCount() {
         return parameters.length
                 + Long.BYTES * capturedValues.length
+                + (escrow == null ? 0 : escrow.getByteCount())
                 + (inlineDefinition == null ? 0 : inlineDefinition.getByteCount());
     }
 
     void encode(ByteWriter out) {
         out.writeByte((resultDigest != null ? IS_RECEIVED : 0)
                 | (hasExposedRows ? HAS_EXPOSED_ROWS : 0)
+                | (escrow != null ? HAS_ESCROW : 0)
                 | (hasUnrecordedReads ? HAS_UNRECORDED_READS : 0));
         out.writeVarLong(definitionId);
         if (inlineDefinition != null) {
@@ -99,6 +113,9 @@ public record Invocation(
         }
         if (resultDigest != null) {
             out.writeSizedBytes(resultDigest);
+        }
+        if (escrow != null) {
+            escrow.encode(out);
         }
     }
 
@@ -118,6 +135,7 @@ public record Invocation(
                 capturedValues,
                 (flags & IS_RECEIVED) != 0 ? in.readSizedBytes() : null,
                 (flags & HAS_EXPOSED_ROWS) != 0,
-                (flags & HAS_UNRECORDED_READS) != 0);
+                (flags & HAS_UNRECORDED_READS) != 0,
+                (flags & HAS_ESCROW) != 0 ? EscrowCapture.decode(in) : null);
     }
 }

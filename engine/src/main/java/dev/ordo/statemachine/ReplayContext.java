@@ -1,6 +1,7 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Sequence;
@@ -43,6 +44,10 @@ final class ReplayContext implements ExecutionContext {
 
     private final DeferredConstraints deferredConstraints = new DeferredConstraints();
     private long chargedRowCount;
+
+    /** Those of the current statement. */
+    @Nullable
+    EscrowWrites escrowWrites;
 
     ReplayContext(long transactionTimestamp, int clusterVersion, EntryBudget budget) {
         this.budget = budget;
@@ -225,5 +230,10 @@ final class ReplayContext implements ExecutionContext {
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
         throw new Abort("replay cannot call " + name);
+    }
+
+    @Override
+    public @Nullable EscrowWrites getEscrowWrites() {
+        return escrowWrites;
     }
 }

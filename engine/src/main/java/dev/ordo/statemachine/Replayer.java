@@ -266,6 +266,9 @@ public final class Replayer {
             }
             StatementDefinition.Fields fields = definition.getFields();
             context.beginStatement(fields, invocation.capturedValues());
+            EscrowCapture escrow = invocation.escrow();
+            EscrowCapture.Reader escrowReader = escrow == null ? null : escrow.new Reader();
+            context.escrowWrites = escrowReader;
             PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
             if (!fields.matchesTypesOf(statement)) {
                 throw new ReplayContext.Abort("the types of the statement's parameters or results have changed");
@@ -282,8 +285,11 @@ public final class Replayer {
             transaction.closeCursors(0);
             byte[] expectedDigest = invocation.resultDigest();
             if (expectedDigest != null
-                    && !Arrays.equals(expectedDigest, Invocation.computeResultDigest(statement, result))) {
+                    && !Arrays.equals(expectedDigest, Invocation.computeResultDigest(statement, result, escrow))) {
                 throw new ReplayContext.Abort("a result that the client has received would now be different");
+            }
+            if (escrowReader != null) {
+                escrowReader.checkAllTaken();
             }
             return result;
         }

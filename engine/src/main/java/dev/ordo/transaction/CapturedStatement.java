@@ -23,6 +23,7 @@ record CapturedStatement(
         DateOrder dateOrder,
         long[] capturedValues,
         QueryResult result,
+        EscrowReads.@Nullable Recorder escrowRecorder,
         boolean hasNotices) {
     boolean hasSequenceValues() {
         for (int index = 0; index < capturedValues.length; index += 2) {

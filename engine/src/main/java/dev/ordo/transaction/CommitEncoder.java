@@ -4,6 +4,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.EscrowCapture;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
@@ -49,8 +50,8 @@ final class CommitEncoder {
         this.submitter = submitter;
     }
 
-    /** Returns a step for each statement, with what replay needs. */
-    List<Step> createReplayableSteps(RecordingTransaction transaction) {
+    /** Returns a step for each statement, with what replay needs. Without usesEscrow, replay must reproduce escrow values too. */
+    List<Step> createReplayableSteps(RecordingTransaction transaction, boolean usesEscrow) {
         List<Read> reads = transaction.getReads();
         List<RecordingTransaction.StepEnd> stepEnds = transaction.getSteps();
         List<Step> steps = new ArrayList<>(stepEnds.size() + 1);
@@ -60,8 +61,15 @@ final class CommitEncoder {
         for (RecordingTransaction.StepEnd end : stepEnds) {
             boolean isReceived = steps.size() < transaction.getReceivedStepCount();
             CapturedStatement captured = invocationBytes < MAX_TOTAL_INVOCATION_BYTES ? end.statement() : null;
-            Invocation invocation =
-                    captured == null ? null : createInvocation(captured, isReceived, end.hasUnrecordedReads());
+            Invocation invocation = captured == null
+                    ? null
+                    : createInvocation(
+                            captured,
+                            isReceived,
+                            end.hasUnrecordedReads(),
+                            usesEscrow
+                                    ? transaction.escrowReads.createCapture(steps.size(), captured.escrowRecorder())
+                                    : null);
             invocationBytes += invocation == null ? 0 : invocation.getByteCount();
             steps.add(new Step(
                     invocation,
@@ -115,7 +123,10 @@ final class CommitEncoder {
     }
 
     private @Nullable Invocation createInvocation(
-            CapturedStatement captured, boolean isReceived, boolean hasUnrecordedReads) {
+            CapturedStatement captured,
+            boolean isReceived,
+            boolean hasUnrecordedReads,
+            @Nullable EscrowCapture escrow) {
         if (isReceived && captured.hasNotices()) {
             return null; // The digest does not cover what the notices have shown.
         }
@@ -144,9 +155,10 @@ final class CommitEncoder {
                 definitionId == 0 ? definition : null,
                 parameters,
                 captured.capturedValues(),
-                isReceived ? Invocation.computeResultDigest(statement, result) : null,
+                isReceived ? Invocation.computeResultDigest(statement, result, escrow) : null,
                 isReceived && !result.rows().isEmpty(),
-                hasUnrecordedReads);
+                hasUnrecordedReads,
+                escrow);
     }
 
     private void countInlineUse(StatementDefinition definition) {

@@ -57,7 +57,7 @@ final class Committer {
                             .getFirst());
             transaction.discardReadsAndWrites();
         } else if (transaction.isReplayable() && site.stateMachine.isReplayEnabled()) {
-            steps = encoder.createReplayableSteps(transaction);
+            steps = encoder.createReplayableSteps(transaction, true);
         } else {
             steps = List.of(CommitEncoder.createPlainStep(transaction));
         }

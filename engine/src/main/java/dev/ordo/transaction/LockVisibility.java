@@ -108,8 +108,8 @@ final class LockVisibility {
             return false;
         }
         transaction.markResultsReceived();
-        List<Step> steps =
-                new CommitEncoder(site.stateMachine.getDictionary(), site.submitter).createReplayableSteps(transaction);
+        List<Step> steps = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter)
+                .createReplayableSteps(transaction, false);
         @Nullable Read[] changedReads = new Read[steps.size()];
         for (int index = 0; index < steps.size(); index++) {
             changedReads[index] = findChangedRead(steps.get(index).reads(), transaction, latest);

@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.TransactionLocks;
@@ -79,6 +80,7 @@ final class OriginContext implements ExecutionContext {
 
     private long[] capturedValues = NO_VALUES;
     private int capturedLength;
+    private EscrowReads.@Nullable Recorder escrowRecorder;
     private @Nullable SqlException staleWarning;
 
     /** Held back while the statement may still be repeated. */
@@ -106,6 +108,7 @@ final class OriginContext implements ExecutionContext {
         noticeByteCount = 0;
         statementTimestamp = 0;
         chargedRowCount = 0;
+        escrowRecorder = null;
 
         capturedLength = 0;
     }
@@ -185,6 +188,7 @@ final class OriginContext implements ExecutionContext {
                 getDateOrder(),
                 values,
                 result,
+                escrowRecorder,
                 noticeByteCount > 0);
     }
 
@@ -476,5 +480,13 @@ final class OriginContext implements ExecutionContext {
         // Even a function that never blocks runs on a worker, where its side effect is not repeated.
         requireWorker();
         return connection.site.functions.call(name, arguments, this);
+    }
+
+    @Override
+    public @Nullable EscrowWrites getEscrowWrites() {
+        if (escrowRecorder == null && transaction instanceof RecordingTransaction recording) {
+            escrowRecorder = recording.escrowReads.createRecorder();
+        }
+        return escrowRecorder;
     }
 }

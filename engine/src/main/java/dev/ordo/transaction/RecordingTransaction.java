@@ -42,6 +42,8 @@ final class RecordingTransaction extends BufferedTransaction {
     /** The end of one statement's reads and writes, and its inputs if it can be replayed. */
     record StepEnd(int readEnd, int writeEnd, @Nullable CapturedStatement statement, boolean hasUnrecordedReads) {}
 
+    final EscrowReads escrowReads;
+
     private final SiteServices site;
     private Snapshot snapshot;
     private long snapshotSeqno;
@@ -77,6 +79,7 @@ final class RecordingTransaction extends BufferedTransaction {
     RecordingTransaction(SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isReadOnly) {
         super(reader, mode);
         this.site = site;
+        this.escrowReads = new EscrowReads(site.catalogStore, this);
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();
         this.isRecording = !isReadOnly;
@@ -238,6 +241,7 @@ final class RecordingTransaction extends BufferedTransaction {
         }
         rollbackToSavepoint(stepCount == 0 ? 0 : steps.get(stepCount - 1).writeEnd());
         steps.subList(stepCount, steps.size()).clear();
+        escrowReads.rollbackToStep(stepCount);
         receivedStepCount = Math.min(receivedStepCount, stepCount);
         endStep(null);
     }

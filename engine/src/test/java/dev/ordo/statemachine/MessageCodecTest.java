@@ -24,9 +24,9 @@ class MessageCodecTest {
                 null,
                 List.of(Read.ofKey(Read.Kind.ABSENT, KEY), new Read(Read.Kind.RANGE, KEY, new byte[] {3}, 300)),
                 List.of(new Write(KEY, new byte[500], null), new Write(KEY, null, null), new Write(KEY, null, KEY)));
-        Invocation inline =
-                new Invocation(0, new StatementDefinition(KEY), KEY, new long[] {-1, Long.MIN_VALUE}, KEY, true, false);
-        Invocation byId = new Invocation(4097, null, new byte[0], new long[0], null, false, true);
+        Invocation inline = new Invocation(
+                0, new StatementDefinition(KEY), KEY, new long[] {-1, Long.MIN_VALUE}, KEY, true, false, null);
+        Invocation byId = new Invocation(4097, null, new byte[0], new long[0], null, false, true, null);
         List<Step> steps =
                 List.of(plainStep, new Step(inline, List.of(), List.of()), new Step(byId, List.of(), List.of()));
         List<Message> messages = List.of(
@@ -37,6 +37,7 @@ class MessageCodecTest {
                 new Message.Lease(1_800_000_000_000L, 1, 5, -6, true, false, 0),
                 new Message.Lease(0, 1, 0, 0, false, true, 123_456_789),
                 new Message.Barrier(),
+                new Message.WatchTable(300),
                 new Message.RequestProgress(),
                 new Message.RequestTurn(KEY),
                 new Message.Attach("zoë"),

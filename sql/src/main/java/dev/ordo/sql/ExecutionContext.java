@@ -78,4 +78,9 @@ public interface ExecutionContext extends FunctionContext {
     /** Calls the {@link SiteObjects.Function} called name. No argument is null. */
     @Nullable
     Object callSiteFunction(String name, Object[] arguments);
+
+    /** Returns null unless the client has received the value of an escrow column in this transaction. */
+    default @Nullable EscrowWrites getEscrowWrites() {
+        return null;
+    }
 }

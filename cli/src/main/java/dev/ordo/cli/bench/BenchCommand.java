@@ -73,6 +73,14 @@ public final class BenchCommand {
         }
     }
 
+    @Command(description = "Makes seat_inventory.sold an escrow column, for client-rmw. Only Ordo has them.")
+    void escrow(
+            @Mixin TargetOptions target,
+            @Option(names = "--off", description = "Makes it an ordinary column again.") boolean isOff)
+            throws IOException, SQLException {
+        new Loader(target.getEndpoints(false).getFirst(), 1, System.out).setEscrow(!isOff);
+    }
+
     @Command(description = "Checks every site's rows against the results of all runs since the load.")
     int check(
             @Mixin TargetOptions target,

@@ -120,7 +120,7 @@ public final class EarlyAbort {
         List<Write> writes = new ArrayList<>();
         for (Step step : commit.steps()) {
             Invocation invocation = step.invocation();
-            if (invocation != null && invocation.hasExposedRows()) {
+            if (invocation != null && invocation.hasExposedRows() && !invocation.returnsEscrowColumn()) {
                 for (Read read : step.reads()) {
                     if (read.kind() == Read.Kind.VALUE && exposedKeys.size() < MAX_CHECKED_READ_COUNT) {
                         exposedKeys.add(read.key());

@@ -28,6 +28,9 @@ public sealed interface AlterTableAction {
     /** {@code ALTER COLUMN column TYPE type [USING conversion]}. */
     record SetType(String column, TypeName type, @Nullable SourceExpression conversion) implements AlterTableAction {}
 
+    /** {@code SET (escrow = value)} or {@code RESET (escrow)}. */
+    record SetEscrow(String column, boolean isEscrow, boolean needsCheck) implements AlterTableAction {}
+
     /** ADD GENERATED AS IDENTITY. */
     record AddIdentity(String column, ColumnDefinition.Identity identity) implements AlterTableAction {}
 

@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.type.SqlType;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the expression of a stored generated column
  * @param missingValue in text format, the value of the column in rows stored before ADD COLUMN;
  *     null for NULL
+ * @param escrow null unless it is an escrow column
  */
 public record Column(
         int id,
@@ -22,7 +24,18 @@ public record Column(
         @Nullable SourceExpression defaultValue,
         @Nullable SourceExpression generation,
         Identity identity,
-        @Nullable String missingValue) {
+        @Nullable String missingValue,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Escrow escrow) {
+    /** Whether an escrow column must have a CHECK constraint. */
+    public enum Escrow {
+        CHECKED,
+        UNCHECKED;
+
+        /** Returns the element of {@code pg_attribute.attoptions}. */
+        public String formatOption() {
+            return this == CHECKED ? "escrow=true" : "escrow=unchecked";
+        }
+    }
 
     /** Whether a column is an identity column, and of which kind. */
     public enum Identity {
@@ -36,30 +49,34 @@ public record Column(
 
     /** Creates a nullable column without a default. */
     public static Column of(int id, String name, SqlType type) {
-        return new Column(id, name, type, false, null, null, Identity.NONE, null);
+        return new Column(id, name, type, false, null, null, Identity.NONE, null, null);
     }
 
     public Column withName(String newName) {
-        return new Column(id, newName, type, notNull, defaultValue, generation, identity, missingValue);
+        return new Column(id, newName, type, notNull, defaultValue, generation, identity, missingValue, escrow);
     }
 
     public Column withType(SqlType newType) {
-        return new Column(id, name, newType, notNull, defaultValue, generation, identity, missingValue);
+        return new Column(id, name, newType, notNull, defaultValue, generation, identity, missingValue, escrow);
     }
 
     public Column withNotNull(boolean newNotNull) {
-        return new Column(id, name, type, newNotNull, defaultValue, generation, identity, missingValue);
+        return new Column(id, name, type, newNotNull, defaultValue, generation, identity, missingValue, escrow);
     }
 
     public Column withDefault(@Nullable SourceExpression newDefault, Identity newIdentity) {
-        return new Column(id, name, type, notNull, newDefault, generation, newIdentity, missingValue);
+        return new Column(id, name, type, notNull, newDefault, generation, newIdentity, missingValue, escrow);
     }
 
     public Column withGeneration(@Nullable SourceExpression newGeneration) {
-        return new Column(id, name, type, notNull, defaultValue, newGeneration, identity, missingValue);
+        return new Column(id, name, type, notNull, defaultValue, newGeneration, identity, missingValue, escrow);
     }
 
     public Column withMissingValue(@Nullable String newMissingValue) {
-        return new Column(id, name, type, notNull, defaultValue, generation, identity, newMissingValue);
+        return new Column(id, name, type, notNull, defaultValue, generation, identity, newMissingValue, escrow);
+    }
+
+    public Column withEscrow(@Nullable Escrow newEscrow) {
+        return new Column(id, name, type, notNull, defaultValue, generation, identity, missingValue, newEscrow);
     }
 }

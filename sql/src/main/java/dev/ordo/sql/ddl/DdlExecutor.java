@@ -4,6 +4,7 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 
 /** The entry point of DDL. */
@@ -62,6 +63,9 @@ public final class DdlExecutor {
                 || statement instanceof DdlStatement.Rename
                 || statement instanceof DdlStatement.ChangeSchema) {
             storedCalls.checkNewNames();
+        }
+        if (statement instanceof DdlStatement.Drop drop && drop.cascade()) {
+            context.getCatalog().getObjects(Table.class).forEach(EscrowCommands::checkColumns);
         }
         return commandTag;
     }

@@ -130,6 +130,8 @@ final class TableCommands {
                 ColumnTypeChange.applyAll(context, context.getTable(tableOid), typeChanges);
             }
         }
+        EscrowCommands.checkColumns(context.getTable(tableOid));
+        EscrowCommands.reportBounds(context, context.getTable(tableOid), statement.actions());
     }
 
     private static int getActionRank(AlterTableAction action, Table oldTable) {
@@ -157,6 +159,7 @@ final class TableCommands {
                 columns.setNotNull(table, table.getColumn(set.column()), set.notNull());
             case AlterTableAction.SetType set -> typeChanges.add(new ColumnTypeChange(context, table, set));
             case AlterTableAction.SetExpression set -> columns.setExpression(table, set);
+            case AlterTableAction.SetEscrow set -> EscrowCommands.setEscrow(context, table, set);
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);

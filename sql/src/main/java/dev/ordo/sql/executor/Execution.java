@@ -1,6 +1,7 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.AccessControl;
@@ -469,5 +470,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
             leaf = leaf.getInputs().getFirst();
         }
         return leaf == scan;
+    }
+
+    @Override
+    public @Nullable EscrowWrites getEscrowWrites() {
+        return context.getEscrowWrites();
     }
 }

@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -52,7 +53,11 @@ public final class Modifications {
     /** New values of the columns at columnIndexes. */
     public record Assignments(int[] columnIndexes, Scalar[] values) {
         @Nullable
-        Object[] apply(@Nullable Object[] oldRow, Frame frame) {
+        Object[] apply(Target target, byte[] key, @Nullable Object[] oldRow, Frame frame) {
+            EscrowWrites escrowWrites = frame.execution.getEscrowWrites();
+            if (escrowWrites != null) {
+                return new EscrowAssignments(escrowWrites, target, key, oldRow).applyAssignments(this, frame);
+            }
             @Nullable Object[] row = oldRow.clone();
             for (int i = 0; i < values.length; i++) {
                 row[columnIndexes[i]] = values[i].evaluate(frame);
@@ -159,7 +164,7 @@ public final class Modifications {
             if (action.condition != null && !action.condition.isTrue(frame)) {
                 return false;
             }
-            @Nullable Object[] newRow = requireNonNull(action.assignments).apply(oldRow, frame);
+            @Nullable Object[] newRow = requireNonNull(action.assignments).apply(target, key, oldRow, frame);
             if (frame.reader instanceof StatementSnapshot && !Arrays.equals(stored, transaction.get(key))) {
                 throw StatementSnapshot.createConcurrentChange();
             }
@@ -192,7 +197,7 @@ public final class Modifications {
                     while (source.next()) {
                         byte[] key = target.loadKey(frame);
                         @Nullable Object[] row = target.loadRow(frame);
-                        @Nullable Object[] newRow = assignments.apply(row, frame);
+                        @Nullable Object[] newRow = assignments.apply(target, key, row, frame);
                         if (target.beginChange(frame, key)) {
                             target.writer.updateRow(key, row, newRow, frame.execution);
                             target.storeRow(frame, newRow);
@@ -221,7 +226,12 @@ public final class Modifications {
                     while (source.next()) {
                         byte[] key = target.loadKey(frame);
                         if (target.beginChange(frame, key)) {
-                            target.writer.deleteRow(key, target.loadRow(frame), frame.execution);
+                            @Nullable Object[] row = target.loadRow(frame);
+                            EscrowWrites escrowWrites = frame.execution.getEscrowWrites();
+                            if (escrowWrites != null) {
+                                new EscrowAssignments(escrowWrites, target, key, row).requireUnchangedValues();
+                            }
+                            target.writer.deleteRow(key, row, frame.execution);
                             return true;
                         }
                     }

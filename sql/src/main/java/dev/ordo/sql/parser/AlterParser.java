@@ -10,8 +10,11 @@ import dev.ordo.sql.ast.SequenceOption;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Parses what follows ALTER. */
 final class AlterParser {
@@ -167,6 +170,22 @@ final class AlterParser {
                 throw tokens.createUnsupportedError("SET EXPRESSION without NOT VALID");
             }
             return new AlterTableAction.SetExpression(column, value, false);
+        }
+        if (tokens.accept("set", "(", "escrow")) {
+            String value = tokens.accept("=") ? tokens.expectOptionValue().toLowerCase(Locale.ROOT) : "true";
+            tokens.expect(")");
+            return switch (value) {
+                case "true", "on", "yes", "1" -> new AlterTableAction.SetEscrow(column, true, true);
+                case "unchecked" -> new AlterTableAction.SetEscrow(column, true, false);
+                case "false", "off", "no", "0" -> new AlterTableAction.SetEscrow(column, false, false);
+                default ->
+                    throw new SqlException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "invalid value for option \"escrow\": " + value + "; expected true, false or unchecked");
+            };
+        }
+        if (tokens.accept("reset", "(", "escrow", ")")) {
+            return new AlterTableAction.SetEscrow(column, false, false);
         }
         if (tokens.accept("set", "not", "null")) {
             return new AlterTableAction.SetNotNull(column, true);

@@ -168,7 +168,13 @@ final class RelationCatalogs {
                 .add(
                         "attcollation oid",
                         entry -> CatalogEntries.getCollationOid(entry.column().type()))
-                .addConstants("attacl _aclitem, attoptions _text, attfdwoptions _text, attmissingval _text", null)
+                .addConstants("attacl _aclitem", null)
+                .add(
+                        "attoptions _text",
+                        entry -> entry.column().escrow() == null
+                                ? null
+                                : List.of(entry.column().escrow().formatOption()))
+                .addConstants("attfdwoptions _text, attmissingval _text", null)
                 .build();
     }
 

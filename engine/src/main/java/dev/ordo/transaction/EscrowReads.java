@@ -1,0 +1,166 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.EscrowWrites;
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.EscrowCapture;
+import dev.ordo.statemachine.Read;
+import dev.ordo.storage.ReadMode;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks the escrow values that a transaction has returned to its client, and captures its later writes of them. */
+final class EscrowReads {
+    /**
+     * A result column that copies an escrow column.
+     *
+     * @param reads the reads of its statement, or null if they do not identify the rows
+     */
+    private record Exposure(
+            int stepIndex,
+            int resultIndex,
+            EscrowWrites.ColumnId column,
+            @Nullable List<Read> reads) {
+        boolean coversRow(byte[] rowKey) {
+            return reads == null
+                    || reads.stream()
+                            .anyMatch(read -> read.end() == null
+                                    ? Arrays.equals(read.key(), rowKey)
+                                    : Arrays.compareUnsigned(read.key(), rowKey) <= 0
+                                            && Arrays.compareUnsigned(rowKey, read.end()) < 0);
+        }
+    }
+
+    private final CatalogStore catalogStore;
+    private final RecordingTransaction transaction;
+    private final List<Exposure> exposures = new ArrayList<>();
+    private int examinedStepCount;
+
+    EscrowReads(CatalogStore catalogStore, RecordingTransaction transaction) {
+        this.catalogStore = catalogStore;
+        this.transaction = transaction;
+    }
+
+    /** Returns the recorder for the running statement, or null if no earlier one has returned an escrow value. */
+    @Nullable
+    Recorder createRecorder() {
+        examineNewSteps();
+        return exposures.isEmpty() || !transaction.isReplayable() ? null : new Recorder();
+    }
+
+    /** Returns what the replay of a step needs, or null if that is nothing. */
+    @Nullable
+    EscrowCapture createCapture(int stepIndex, @Nullable Recorder recorder) {
+        examineNewSteps();
+        if (exposures.isEmpty()) {
+            return null;
+        }
+        BitSet resultColumns = new BitSet();
+        for (Exposure exposure : exposures) {
+            if (exposure.stepIndex() == stepIndex) {
+                resultColumns.set(exposure.resultIndex());
+            }
+        }
+        if (recorder != null) {
+            return new EscrowCapture(resultColumns, recorder.readColumns, recorder.changes);
+        }
+        // A statement that has changed no row may do so in replay.
+        List<EscrowWrites.ColumnId> readColumns = listReadColumns(stepIndex);
+        return resultColumns.isEmpty() && readColumns.isEmpty()
+                ? null
+                : new EscrowCapture(resultColumns, readColumns, List.of());
+    }
+
+    /** Forgets the steps from stepCount on. Their reads are then certified. */
+    void rollbackToStep(int stepCount) {
+        exposures.removeIf(exposure -> exposure.stepIndex() >= stepCount);
+        examinedStepCount = Math.min(examinedStepCount, stepCount);
+    }
+
+    private List<EscrowWrites.ColumnId> listReadColumns(int stepCount) {
+        return exposures.stream()
+                .filter(exposure -> exposure.stepIndex() < stepCount)
+                .map(Exposure::column)
+                .distinct()
+                .toList();
+    }
+
+    private void examineNewSteps() {
+        List<RecordingTransaction.StepEnd> steps = transaction.getSteps();
+        for (; examinedStepCount < steps.size() && transaction.isReplayable(); examinedStepCount++) {
+            RecordingTransaction.StepEnd step = steps.get(examinedStepCount);
+            CapturedStatement captured = step.statement();
+            if (captured == null || captured.result().getBuffered().rows().isEmpty()) {
+                continue;
+            }
+            Catalog catalog = catalogStore.load(new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING));
+            List<ResultColumn> columns = captured.statement().getColumns();
+            for (int index = 0; index < columns.size(); index++) {
+                int columnId = columns.get(index).columnId();
+                if (catalog.findObject(columns.get(index).tableOid()) instanceof Table table
+                        && isEscrow(table, columnId)) {
+                    int readStart = examinedStepCount == 0
+                            ? 0
+                            : steps.get(examinedStepCount - 1).readEnd();
+                    boolean areRowsKnown = !step.hasUnrecordedReads()
+                            && table.indexes().stream()
+                                    .noneMatch(each -> each.getColumnIds().contains(columnId));
+                    exposures.add(new Exposure(
+                            examinedStepCount,
+                            index,
+                            new EscrowWrites.ColumnId(table.oid(), columnId),
+                            areRowsKnown
+                                    ? List.copyOf(transaction.getReads().subList(readStart, step.readEnd()))
+                                    : null));
+                }
+            }
+        }
+    }
+
+    private static boolean isEscrow(Table table, int columnId) {
+        for (Column column : table.columns()) {
+            if (column.id() == columnId) {
+                return column.escrow() != null;
+            }
+        }
+        return false;
+    }
+
+    /** Records the writes of one statement. */
+    final class Recorder implements EscrowWrites.Recorder {
+        private final List<EscrowWrites.ColumnId> readColumns = listReadColumns(examinedStepCount);
+        private final List<EscrowWrites.Change> changes = new ArrayList<>();
+
+        @Override
+        public List<EscrowWrites.ColumnId> getReadColumns() {
+            return readColumns;
+        }
+
+        @Override
+        public void recordChange(
+                EscrowWrites.ColumnId column,
+                byte[] rowKey,
+                @Nullable BigDecimal oldValue,
+                @Nullable BigDecimal newValue) {
+            if (!transaction.isReplayable()) {
+                return;
+            }
+            Predicate<Exposure> isOfRow = exposure -> exposure.column().equals(column) && exposure.coversRow(rowKey);
+            // The client cannot have computed newValue from a result that is still held, so that one is certified.
+            exposures.removeIf(isOfRow.and(exposure -> exposure.stepIndex() >= transaction.getReceivedStepCount()));
+            changes.add(
+                    exposures.stream().anyMatch(isOfRow)
+                            ? new EscrowWrites.Change(rowKey, column.columnId(), true, oldValue, newValue)
+                            : new EscrowWrites.Change(rowKey, column.columnId(), false, null, null));
+        }
+    }
+}

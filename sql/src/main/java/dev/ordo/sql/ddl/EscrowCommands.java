@@ -1,0 +1,77 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.TypeKind;
+import java.util.List;
+
+/** Declares escrow columns, and keeps each with a valid type and the CHECK constraint that bounds it. */
+final class EscrowCommands {
+    private static final int MIN_CLUSTER_VERSION = 3;
+
+    private EscrowCommands() {}
+
+    static void setEscrow(DdlContext context, Table table, AlterTableAction.SetEscrow action) {
+        if (context.execution.getClusterVersion() < MIN_CLUSTER_VERSION) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "escrow columns need clusterVersion=%d; upgrade all sites".formatted(MIN_CLUSTER_VERSION));
+        }
+        Column.Escrow escrow = action.needsCheck() ? Column.Escrow.CHECKED : Column.Escrow.UNCHECKED;
+        context.editor.put(
+                table.withColumn(table.getColumn(action.column()).withEscrow(action.isEscrow() ? escrow : null)));
+    }
+
+    /** Throws unless every escrow column of table is valid. */
+    static void checkColumns(Table table) {
+        for (Column column : table.columns()) {
+            if (column.escrow() == null) {
+                continue;
+            }
+            String subject = "escrow column \"%s\" of relation \"%s\"".formatted(column.name(), table.name());
+            TypeKind kind = column.type().kind();
+            if (kind != TypeKind.INTEGER && kind != TypeKind.NUMERIC) {
+                throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH,
+                        subject + " must be smallint, integer, bigint or numeric, not " + column.type());
+            }
+            Index primaryKey = table.findPrimaryKey();
+            if (column.generation() != null
+                    || column.identity() != Column.Identity.NONE
+                    || (primaryKey != null && primaryKey.getColumnIds().contains(column.id()))) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION, subject + " cannot be generated or in the primary key");
+            }
+            if (column.escrow() == Column.Escrow.CHECKED
+                    && findBounds(table, column).isEmpty()) {
+                throw new SqlException(
+                                SqlState.INVALID_TABLE_DEFINITION, subject + " needs a validated CHECK constraint")
+                        .withDetail("A bound that only the application checks is not enforced on an escrow column.")
+                        .withHint(
+                                "Add the bound as a CHECK constraint first. For a counter without a bound, use SET (escrow = unchecked).");
+            }
+        }
+    }
+
+    /** Lists the enforced bounds of each column that actions declare, since a framework's own CHECK may be the only one. */
+    static void reportBounds(DdlContext context, Table table, List<AlterTableAction> actions) {
+        for (AlterTableAction action : actions) {
+            if (action instanceof AlterTableAction.SetEscrow set && set.needsCheck()) {
+                context.sendNotice("the only bounds enforced on escrow column \"%s\" are: %s"
+                        .formatted(set.column(), String.join("; ", findBounds(table, table.getColumn(set.column())))));
+            }
+        }
+    }
+
+    private static List<String> findBounds(Table table, Column column) {
+        return table.checks().stream()
+                .filter(check -> check.isValidated()
+                        && DdlContext.getColumnNames(check.condition()).contains(column.name()))
+                .map(check -> check.condition().text())
+                .toList();
+    }
+}
