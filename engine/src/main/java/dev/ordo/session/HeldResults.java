@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.type.ValueContext;
+import dev.ordo.transaction.ClientContext;
 import dev.ordo.transaction.QueryResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,12 +50,15 @@ final class HeldResults {
     }
 
     /** Replaces each result that the commit replayed. The last comes first, so that the positions stay valid. */
-    void replaceReplayed(ValueContext context) {
+    void replaceReplayed(ValueContext context, ClientContext client) {
         for (int index = entries.size() - 1; index >= 0; index--) {
             Entry entry = entries.get(index);
             QueryResult replayed = entry.result().getReplayedResult();
             if (replayed != null) {
-                writer.replace(entry.start(), entry.end(), () -> writeReplayed(entry, replayed, context));
+                writer.replace(entry.start(), entry.end(), () -> {
+                    replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
+                    writeReplayed(entry, replayed, context);
+                });
             }
         }
     }

@@ -268,7 +268,7 @@ final class TransactionBlock {
             rollback();
             throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
         }
-        heldResults.replaceReplayed(valueContext);
+        heldResults.replaceReplayed(valueContext, context);
         endTransaction(true);
         return null;
     }

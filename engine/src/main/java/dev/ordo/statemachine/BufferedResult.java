@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCount the number in commandTag: the rows changed or returned
  */
-public record BufferedResult(List<@Nullable Object[]> rows, long rowCount, String commandTag) {}
+public record BufferedResult(
+        List<@Nullable Object[]> rows, long rowCount, String commandTag, SessionEffects replayEffects) {
+    public BufferedResult(List<@Nullable Object[]> rows, long rowCount, String commandTag) {
+        this(rows, rowCount, commandTag, SessionEffects.NONE);
+    }
+}

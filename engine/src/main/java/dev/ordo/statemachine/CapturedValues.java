@@ -12,6 +12,8 @@ public final class CapturedValues {
     /** The {@link #describeLock} of a call that took a transaction-level advisory lock; its complement if it failed. */
     public static final long ADVISORY_LOCK = -5;
 
+    public static final long SETTING = -6;
+
     private CapturedValues() {}
 
     public static long describeLock(long lockId, boolean isShared, boolean waits) {

@@ -8,6 +8,7 @@ import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The delivered chunks of large transactions that have not committed yet, by origin, group and index. */
 final class ChunkTable {
@@ -17,22 +18,19 @@ final class ChunkTable {
         writer.put(getKey(siteId, chunk.groupId(), chunk.index()), chunk.step());
     }
 
-    /** Removes and returns the encoded chunks of commit, or fewer than it needs if any has been lost. */
-    static List<byte[]> take(StoreWriter writer, int siteId, Message.Commit commit) {
-        List<byte[]> chunks = new ArrayList<>();
-        for (int index = 0; index < commit.chunkCount(); index++) {
-            byte[] key = getKey(siteId, commit.chunkGroupId(), index);
-            VersionedValue row = writer.get(key, ReadMode.BLOCKING);
-            if (row != null) {
-                chunks.add(row.value());
-                writer.delete(key);
-            }
-        }
-        return chunks;
+    /** Returns how many of the chunks of commit are stored. */
+    static int countChunks(StoreWriter writer, int siteId, Message.Commit commit) {
+        return listKeys(
+                        writer,
+                        getKey(siteId, commit.chunkGroupId(), 0),
+                        getKey(siteId, commit.chunkGroupId(), commit.chunkCount()))
+                .size();
     }
 
-    static Step decode(byte[] chunk) {
-        return Step.decode(new ByteReader(chunk));
+    /** Reads one chunk. A transaction may be too large for the heap to hold both all chunks and their writes. */
+    static Step readChunk(StoreWriter writer, int siteId, Message.Commit commit, int index) {
+        VersionedValue row = writer.get(getKey(siteId, commit.chunkGroupId(), index), ReadMode.BLOCKING);
+        return Step.decode(new ByteReader(Objects.requireNonNull(row).value()));
     }
 
     static void discardGroup(StoreWriter writer, int siteId, long groupId) {
@@ -45,13 +43,17 @@ final class ChunkTable {
     }
 
     private static void deleteRows(StoreWriter writer, byte[] start, byte[] end) {
+        listKeys(writer, start, end).forEach(writer::delete);
+    }
+
+    private static List<byte[]> listKeys(StoreWriter writer, byte[] start, byte[] end) {
         List<byte[]> keys = new ArrayList<>();
         try (Cursor rows = writer.scan(start, end, false, ReadMode.BLOCKING)) {
             while (rows.next()) {
                 keys.add(rows.getKey());
             }
         }
-        keys.forEach(writer::delete);
+        return keys;
     }
 
     private static ByteWriter beginKey(int siteId) {

@@ -49,11 +49,7 @@ public final class ClusterRecord {
         MessageCodec.checkVersion("cluster record", in.readByte(), FORMAT_VERSION);
         ClusterRecord record = new ClusterRecord();
         record.clusterVersion = in.readVarInt();
-        if (record.clusterVersion > SUPPORTED_VERSION) {
-            throw new IllegalStateException(
-                    "the data needs clusterVersion=%d, but supportedVersion=%d; upgrade this site"
-                            .formatted(record.clusterVersion, SUPPORTED_VERSION));
-        }
+        record.checkVersionSupported();
         record.digest = in.readLong();
         record.isReplayEnabled = in.readBoolean();
         record.requestRetentionSeconds = in.readVarLong();
@@ -98,6 +94,15 @@ public final class ClusterRecord {
                 .min()
                 .orElseThrow();
         clusterVersion = Math.max(clusterVersion, commonVersion);
+        checkVersionSupported();
+    }
+
+    private void checkVersionSupported() {
+        if (clusterVersion > SUPPORTED_VERSION) {
+            throw new IllegalStateException(
+                    "the data needs clusterVersion=%d, but supportedVersion=%d; upgrade this site"
+                            .formatted(clusterVersion, SUPPORTED_VERSION));
+        }
     }
 
     public int getClusterVersion() {

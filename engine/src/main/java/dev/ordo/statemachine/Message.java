@@ -97,6 +97,11 @@ public sealed interface Message {
         public static final int MIN_CLUSTER_VERSION = 3;
     }
 
+    /** Records the heap size of the origin. */
+    record DeclareHeap(long heapBytes) implements Message {
+        public static final int MIN_CLUSTER_VERSION = 3;
+    }
+
     /** Turns replay on or off. */
     record SetReplay(boolean isEnabled) implements Message {}
 

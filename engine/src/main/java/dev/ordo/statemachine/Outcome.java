@@ -24,7 +24,10 @@ public sealed interface Outcome {
     record Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results) implements Outcome {}
 
     /** The transaction aborted because the row or range at key changed, for the given reason. */
-    record Conflict(byte[] key, String reason) implements Outcome {}
+    record Conflict(byte[] key, String reason) implements Outcome {
+        /** The reason if the origin did not send the statement. Only the origin knows why. */
+        public static final String NOT_REPLAYABLE = "the statement that read it cannot be replayed";
+    }
 
     /** The message failed with an error for its client. */
     record Failed(SqlException error) implements Outcome {}

@@ -12,6 +12,7 @@ import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.WorkBudget;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class ReplayContext implements ExecutionContext {
     private static final long MAX_WORK_UNITS = 32 << 20;
 
     private static final long ROW_COST = 500;
+    private static final long NOTICE_CHARACTER_COST = 20;
 
     private final long transactionTimestamp;
     private final int clusterVersion;
@@ -44,6 +46,7 @@ final class ReplayContext implements ExecutionContext {
 
     private final DeferredConstraints deferredConstraints = new DeferredConstraints();
     private long chargedRowCount;
+    private SessionEffects effects = SessionEffects.NONE;
 
     /** Those of the current statement. */
     @Nullable
@@ -60,6 +63,19 @@ final class ReplayContext implements ExecutionContext {
         this.definition = definition;
         this.capturedValues = capturedValues;
         nextIndexByTag = null;
+        effects = SessionEffects.NONE;
+    }
+
+    /** Returns the effects of the current statement. */
+    SessionEffects getEffects() {
+        return effects;
+    }
+
+    private SessionEffects getMutableEffects() {
+        if (effects.equals(SessionEffects.NONE)) {
+            effects = new SessionEffects(new ArrayList<>(), new ArrayList<>());
+        }
+        return effects;
     }
 
     boolean hasDeferredChecks() {
@@ -136,7 +152,9 @@ final class ReplayContext implements ExecutionContext {
 
     @Override
     public long nextSequenceValue(Sequence sequence) {
-        return takeCapturedValue(CapturedValues.getSequenceTag(sequence));
+        long value = takeCapturedValue(CapturedValues.getSequenceTag(sequence));
+        getMutableEffects().sequenceValues().add(new SessionEffects.SequenceValue(sequence.oid(), value));
+        return value;
     }
 
     @Override
@@ -197,9 +215,11 @@ final class ReplayContext implements ExecutionContext {
         throw new Abort("replay needs more than 1 MiB for sorting, hashing or computed values");
     }
 
-    /** Drops the notice: the client has got those of the first execution. */
     @Override
-    public void sendNotice(String severity, SqlException notice) {}
+    public void sendNotice(String severity, SqlException notice) {
+        chargeCost(notice.getTextLength() * NOTICE_CHARACTER_COST);
+        getMutableEffects().notices().add(new SessionEffects.Notice(severity, notice));
+    }
 
     @Override
     public DeferredConstraints getDeferredConstraints() {
@@ -229,7 +249,11 @@ final class ReplayContext implements ExecutionContext {
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
-        throw new Abort("replay cannot call " + name);
+        if (!name.equals(CapturedSettings.FUNCTION_NAME)) {
+            throw new Abort("replay cannot call " + name);
+        }
+        chargeCost(ROW_COST + capturedValues.length * (long) Long.BYTES);
+        return CapturedSettings.findResult(capturedValues, arguments);
     }
 
     @Override

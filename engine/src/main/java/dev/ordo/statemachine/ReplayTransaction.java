@@ -20,7 +20,7 @@ final class ReplayTransaction extends BufferedTransaction {
     private static final long READ_COST = 1000;
     private static final long WRITE_COST = 2000;
     private static final long BYTE_COST = 4;
-    private static final long PASSED_ROW_COST = 200;
+    private static final long PASSED_ROW_COST = 500;
     private static final long PASSED_WRITE_COST = 20;
 
     /** Only the keys that the first execution read have been prefetched. Any other may need the disk. */

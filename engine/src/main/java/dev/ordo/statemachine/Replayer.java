@@ -6,6 +6,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.Types;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
@@ -213,7 +214,7 @@ public final class Replayer {
                 firstConflictKey = firstConflictKey != null ? firstConflictKey : conflictKey;
                 Invocation invocation = step.invocation();
                 if (invocation == null) {
-                    throw new ReplayContext.Abort("the statement that read it cannot be replayed");
+                    throw new ReplayContext.Abort(Outcome.Conflict.NOT_REPLAYABLE);
                 }
                 int firstWriteIndex = transaction.getWriteCount();
                 if (transaction instanceof ReplayTransaction replayed) {
@@ -280,10 +281,13 @@ public final class Replayer {
                 for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
                     rows.add(row);
                 }
-                result = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
+                result = new BufferedResult(rows, source.getRowCount(), source.getCommandTag(), context.getEffects());
             }
             transaction.closeCursors(0);
             byte[] expectedDigest = invocation.resultDigest();
+            if (expectedDigest != null && hasNullOfVoid(statement, result)) {
+                context.denyReplayBefore(SUBSET_CLUSTER_VERSION, "the received result of a void SQL function");
+            }
             if (expectedDigest != null
                     && !Arrays.equals(expectedDigest, Invocation.computeResultDigest(statement, result, escrow))) {
                 throw new ReplayContext.Abort("a result that the client has received would now be different");
@@ -292,6 +296,18 @@ public final class Replayer {
                 escrowReader.checkAllTaken();
             }
             return result;
+        }
+
+        private static boolean hasNullOfVoid(PreparedSql statement, BufferedResult result) {
+            for (int i = 0;
+                    !result.rows().isEmpty() && i < statement.getColumns().size();
+                    i++) {
+                if (result.rows().getFirst()[i] == null
+                        && statement.getColumns().get(i).type().isSameAs(Types.VOID)) {
+                    return true;
+                }
+            }
+            return false;
         }
 
         Outcome createConflict(String reason) {

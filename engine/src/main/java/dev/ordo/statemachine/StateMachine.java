@@ -227,6 +227,7 @@ public final class StateMachine {
             case Message.Chunk chunk -> ChunkTable.store(writer, originSiteId, chunk);
             case Message.DiscardChunks discard -> ChunkTable.discardGroup(writer, originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
+            case Message.DeclareHeap heap -> HeapSizeTable.putHeapBytes(writer, originSiteId, heap.heapBytes());
             case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
             case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();
             case Message.Commit _,

@@ -10,6 +10,7 @@ final class SystemKeys {
     static final char CHUNK = 'C';
     static final char DEFINITION = 'D';
     static final char REQUEST_FILTER = 'F';
+    static final char HEAP_SIZE = 'H';
     static final char ADVISORY_LOCK = 'L';
     static final char REQUEST = 'R';
     static final char TABLE_WATCH = 'W';

@@ -39,7 +39,7 @@ final class TransactionProcessor {
 
     Outcome process(int originSiteId, Message.Commit commit) {
         certifier.beginTransaction();
-        List<byte[]> chunks = commit.chunkCount() == 0 ? List.of() : ChunkTable.take(writer, originSiteId, commit);
+
         SqlException refusal = RequestTable.findRefusal(writer, record, commit);
         if (refusal == null) {
             refusal = locks.findRefusal(commit.guards().lockTickets());
@@ -48,9 +48,12 @@ final class TransactionProcessor {
         if (refusal != null) {
             outcome = new Outcome.Failed(refusal);
         } else if (commit.chunkCount() > 0) {
-            outcome = processChunks(commit, chunks);
+            outcome = processChunks(originSiteId, commit);
         } else {
             outcome = processSteps(commit);
+        }
+        if (commit.chunkCount() > 0) {
+            ChunkTable.discardGroup(writer, originSiteId, commit.chunkGroupId());
         }
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted) {
@@ -102,16 +105,17 @@ final class TransactionProcessor {
         return result.outcome();
     }
 
-    private Outcome processChunks(Message.Commit commit, List<byte[]> chunks) {
-        if (chunks.size() < commit.chunkCount()) {
+    private Outcome processChunks(int originSiteId, Message.Commit commit) {
+        int chunkCount = ChunkTable.countChunks(writer, originSiteId, commit);
+        if (chunkCount < commit.chunkCount()) {
             return new Outcome.Failed(new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "transaction aborted: only %d of its %d chunks were delivered; retry"
-                            .formatted(chunks.size(), commit.chunkCount())));
+                            .formatted(chunkCount, commit.chunkCount())));
         }
         // All reads precede the first write, so nothing is applied before the last read has been certified.
-        for (byte[] chunk : chunks) {
-            Step step = ChunkTable.decode(chunk);
+        for (int index = 0; index < chunkCount; index++) {
+            Step step = ChunkTable.readChunk(writer, originSiteId, commit, index);
             Read changedRead = certifier.findChangedSortedRead(step.reads(), commit.snapshotSeqno());
             if (changedRead != null) {
                 return createUnreplayableConflict(changedRead);
@@ -122,7 +126,7 @@ final class TransactionProcessor {
     }
 
     private static Outcome createUnreplayableConflict(Read changedRead) {
-        return new Outcome.Conflict(changedRead.key(), "the statement that read it cannot be replayed");
+        return new Outcome.Conflict(changedRead.key(), Outcome.Conflict.NOT_REPLAYABLE);
     }
 
     private void applyWrites(List<Write> writes) {

@@ -4,8 +4,8 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
-import dev.ordo.statemachine.CapturedValues;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +25,9 @@ record CapturedStatement(
         QueryResult result,
         EscrowReads.@Nullable Recorder escrowRecorder,
         boolean hasNotices) {
-    boolean hasSequenceValues() {
+    boolean hasValue(LongPredicate tagFilter) {
         for (int index = 0; index < capturedValues.length; index += 2) {
-            if (CapturedValues.isSequenceTag(capturedValues[index])) {
+            if (tagFilter.test(capturedValues[index])) {
                 return true;
             }
         }

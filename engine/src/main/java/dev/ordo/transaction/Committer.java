@@ -52,9 +52,11 @@ final class Committer {
         List<Step> steps = List.of();
         List<byte[]> chunks = List.of();
         if (transaction.isLarge()) {
+            site.heapLimit.checkTransactionSize(transaction);
             chunks = CommitEncoder.encodeChunks(
                     validateRanges(List.of(CommitEncoder.createPlainStep(transaction)), transaction)
                             .getFirst());
+
             transaction.discardReadsAndWrites();
         } else if (transaction.isReplayable() && site.stateMachine.isReplayEnabled()) {
             steps = encoder.createReplayableSteps(transaction, true);
@@ -103,6 +105,7 @@ final class Committer {
     private final class PendingCommit {
         final CompletableFuture<Long> future = new CompletableFuture<>();
         final RecordingTransaction transaction;
+
         final Connection connection;
         final Attachments.LocalClient client;
         final String roleName;
@@ -121,6 +124,7 @@ final class Committer {
                 List<byte[]> chunks) {
             this.chunks = chunks;
             this.transaction = transaction;
+
             this.connection = connection;
             this.client = connection.getLocalClient();
             this.roleName = connection.client.getRoleName();
@@ -240,6 +244,7 @@ final class Committer {
             if (outcome instanceof Outcome.Replayed replayed) {
                 connection.replayedSeqno = seqno;
                 replaceHeldResults(replayed.results());
+                transaction.sequenceDraws.applyReplay(replayed.results(), connection);
             }
             site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
                 if (!isVisible) {
@@ -278,11 +283,14 @@ final class Committer {
 
         SqlException createConflictError(Outcome.Conflict conflict) {
             KeyDescription key = site.describeKey(conflict.key());
+            String reason = conflict.reason().equals(Outcome.Conflict.NOT_REPLAYABLE)
+                    ? conflict.reason() + ": " + transaction.describeReplayObstacle(conflict.key())
+                    : conflict.reason();
             return new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
                             "could not serialize access due to a concurrent update of " + key.tableName()
                                     + (site.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
-                    .withDetail("The transaction is aborted because " + conflict.reason() + ".")
+                    .withDetail("The transaction is aborted because " + reason + ".")
                     .withHint("Retry the transaction.")
                     .withTable(key.tableName());
         }

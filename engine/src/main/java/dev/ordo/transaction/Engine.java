@@ -337,6 +337,7 @@ public final class Engine implements AutoCloseable {
         site.submitter.expireSubmissions(nowNanos);
         site.lease.tick(nowNanos);
         site.progress.tick(nowNanos);
+        site.heapLimit.tick();
         site.attachments.tick(nowNanos);
         site.admission.tick(site.lease.isUsable(), nowNanos);
         site.claims.tick(nowNanos);

@@ -18,9 +18,11 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.CapturedSettings;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Replayer;
+import dev.ordo.statemachine.SessionEffects.Notice;
 import dev.ordo.statemachine.StatementDefinition;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
@@ -29,8 +31,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +55,6 @@ final class OriginContext implements ExecutionContext {
     /** Replay delays all commits at every site, so it is not offered once a transaction has executed for this long. */
     private static final long MAX_REPLAYED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Notice(String severity, SqlException notice) {}
-
     private final Connection connection;
     private final ClientContext client;
     private final long transactionTimestamp;
@@ -71,9 +73,11 @@ final class OriginContext implements ExecutionContext {
     private long noticeByteCount;
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
-    private boolean isReplayable;
-    private boolean isDenied;
+
     private long @Nullable [] repeatedValues;
+    private @Nullable String replayObstacle;
+    private @Nullable String deniedConstruct;
+    private Set<String> capturedSettingNames = Set.of();
     private long statementTimestamp;
     private long chargedRowCount;
     private long reservedByteCount;
@@ -101,8 +105,12 @@ final class OriginContext implements ExecutionContext {
         transaction = statementTransaction;
         isNonBlocking = mode == ReadMode.NON_BLOCKING;
         // Replay checks constraints in their initial modes.
-        isReplayable = deferredConstraints == null || !deferredConstraints.hasChangedModes();
-        isDenied = false;
+
+        replayObstacle = deferredConstraints != null && deferredConstraints.hasChangedModes()
+                ? "it follows SET CONSTRAINTS"
+                : null;
+        deniedConstruct = null;
+        capturedSettingNames = Set.of();
         modesBeforeStatement = getConstraintModes();
         statementStartNanos = connection.site.scheduler.getNanoTime();
         noticeByteCount = 0;
@@ -169,12 +177,18 @@ final class OriginContext implements ExecutionContext {
         if (omittedRowCount == 0) {
             executionNanos += connection.site.scheduler.getNanoTime() - statementStartNanos;
         }
-        if (!isReplayable
-                || executionNanos > MAX_REPLAYED_NANOS
-                || chargedRowCount - omittedRowCount > Replayer.MAX_ROW_COUNT
-                || getClusterVersion() < StatementDefinition.getMinClusterVersion(getIntervalStyle(), getDateOrder())
-                // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
-                || StatementTexts.mayHoldPassword(statement)) {
+
+        if (executionNanos > MAX_REPLAYED_NANOS) {
+            replayObstacle = "the transaction's statements exceed maxMillis=" + MAX_REPLAYED_NANOS / 1_000_000;
+        } else if (chargedRowCount - omittedRowCount > Replayer.MAX_ROW_COUNT) {
+            replayObstacle = "it exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT;
+        } else if (getClusterVersion() < StatementDefinition.getMinClusterVersion(getIntervalStyle(), getDateOrder())) {
+            replayObstacle = "not all sites support its DateStyle or IntervalStyle";
+        } else if (StatementTexts.mayHoldPassword(statement)) {
+            // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
+            replayObstacle = "it may contain a password";
+        }
+        if (replayObstacle != null) {
             return null;
         }
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
@@ -194,7 +208,13 @@ final class OriginContext implements ExecutionContext {
 
     /** Returns whether the current statement has had no effect outside the transaction. */
     boolean isRepeatable() {
-        return isReplayable && noticeByteCount == 0 && staleWarning == null;
+        return replayObstacle == null && noticeByteCount == 0 && staleWarning == null;
+    }
+
+    /** Returns what prevents the replay of the statement that was captured last, or null. */
+    @Nullable
+    String getReplayObstacle() {
+        return deniedConstruct != null ? "replay does not support " + deniedConstruct : replayObstacle;
     }
 
     boolean hasDeferredChecks() {
@@ -227,7 +247,7 @@ final class OriginContext implements ExecutionContext {
                 ? repeated[capturedLength + 1]
                 : freshValue;
         if (capturedLength >= 2 * Replayer.MAX_ROW_COUNT) {
-            isReplayable = false;
+            replayObstacle = "it draws over " + Replayer.MAX_ROW_COUNT + " sequence, random or clock values";
             return value;
         }
         if (capturedLength == capturedValues.length) {
@@ -323,6 +343,9 @@ final class OriginContext implements ExecutionContext {
                             ? unused.removeFirst()
                             : connection.site.sequences.nextValue(sequence, recording.getReadMode()));
         }
+        if (replayObstacle == null && recording.isReplayable()) {
+            recording.sequenceDraws.recordDraw(recording.getStepCount(), sequence.oid(), value, connection);
+        }
         connection.currentSequenceValues.put(sequence.oid(), value);
         connection.lastSequenceOid = sequence.oid();
         return value;
@@ -338,7 +361,7 @@ final class OriginContext implements ExecutionContext {
     @Override
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
         requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
-        isReplayable = false;
+        replayObstacle = "it calls currval or lastval";
         if (transaction instanceof RecordingTransaction recording) {
             recording.fixSequenceValues();
         }
@@ -354,7 +377,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void setCurrentSequenceValue(Sequence sequence, long value) {
-        isReplayable = false;
+        replayObstacle = "it calls setval";
         connection.currentSequenceValues.put(sequence.oid(), value);
     }
 
@@ -373,12 +396,12 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void denyReplay(String construct) {
-        isDenied = true;
+        deniedConstruct = construct;
     }
 
     /** Returns whether the current statement has used SQL outside the replayable subset. */
     boolean isDenied() {
-        return isDenied;
+        return deniedConstruct != null;
     }
 
     /** Makes the next statement take the captured values of an earlier execution, as far as its calls are the same. */
@@ -388,7 +411,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void reserveMemory(long byteCount) {
-        isReplayable = false;
+        replayObstacle = "it needs over 1 MiB for sorting, hashing or computed values";
         if (!connection.site.memory.tryReserve(byteCount)) {
             throw connection.site.memory.createExhaustedError();
         }
@@ -468,18 +491,32 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public List<@Nullable Object[]> readSiteRelation(String name) {
-        isReplayable = false;
+        replayObstacle = "it reads " + name;
         requireWorker();
         return SiteRelations.readRows(name, this);
     }
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
-
-        isReplayable = false;
         // Even a function that never blocks runs on a worker, where its side effect is not repeated.
         requireWorker();
-        return connection.site.functions.call(name, arguments, this);
+        Object result = connection.site.functions.call(name, arguments, this);
+        if (name.equals(CapturedSettings.FUNCTION_NAME)
+                && getClusterVersion() >= CapturedSettings.MIN_CLUSTER_VERSION) {
+            captureSetting((String) arguments[0], (String) result);
+        } else {
+            replayObstacle = "it calls " + name;
+        }
+        return result;
+    }
+
+    private void captureSetting(String name, @Nullable String value) {
+        capturedSettingNames = capturedSettingNames.isEmpty() ? new HashSet<>() : capturedSettingNames;
+        if (replayObstacle == null && capturedSettingNames.add(name)) {
+            for (long word : CapturedSettings.encodeSetting(name, value)) {
+                capture(CapturedValues.SETTING, word);
+            }
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.sql.StatementResult;
 import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.SessionEffects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,11 @@ public final class QueryResult implements StatementResult {
     /** Returns an estimate of the heap that the rows in memory take. */
     public long getBufferedBytes() {
         return bufferedBytes;
+    }
+
+    /** Returns the notices of the replay that produced this result. */
+    public List<SessionEffects.Notice> getReplayNotices() {
+        return buffered.replayEffects().notices();
     }
 
     BufferedResult getBuffered() {

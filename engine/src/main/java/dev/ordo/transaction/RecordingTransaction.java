@@ -4,6 +4,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Replayer;
@@ -12,6 +13,7 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,13 @@ final class RecordingTransaction extends BufferedTransaction {
     private static final int RESERVATION_BYTES = 256 << 10;
     private static final byte CATALOG_PREFIX = 1;
 
-    /** The end of one statement's reads and writes, and its inputs if it can be replayed. */
-    record StepEnd(int readEnd, int writeEnd, @Nullable CapturedStatement statement, boolean hasUnrecordedReads) {}
+    /** The end of one statement's reads and writes, and either its inputs or what prevents its replay. */
+    record StepEnd(
+            int readEnd,
+            int writeEnd,
+            @Nullable CapturedStatement statement,
+            @Nullable String replayObstacle,
+            boolean hasUnrecordedReads) {}
 
     final EscrowReads escrowReads;
 
@@ -50,10 +57,11 @@ final class RecordingTransaction extends BufferedTransaction {
     private final ArrayList<Read> reads = new ArrayList<>();
     private final ArrayList<StepEnd> steps = new ArrayList<>();
     private final ArrayList<byte[]> claimedKeys = new ArrayList<>();
+    final SequenceDraws sequenceDraws = new SequenceDraws();
 
     private boolean isRecording;
     private boolean isWriteForbidden;
-    private boolean isReplayable = true;
+    private @Nullable String replayObstacle;
     private boolean hasStructuralWrites;
     private boolean isSnapshotReleased;
     private boolean hasReadRows;
@@ -123,7 +131,27 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Returns whether its steps are worth sending one by one. If not, no statement text or parameter leaves the site. */
     boolean isReplayable() {
-        return isReplayable && !hasStructuralWrites && !isLarge();
+        return replayObstacle == null && !hasStructuralWrites && !isLarge();
+    }
+
+    /** Returns what has prevented the replay of the step that read key. */
+    String describeReplayObstacle(byte[] key) {
+        if (hasStructuralWrites) {
+            return "the transaction has DDL, TRUNCATE or setval";
+        }
+        if (replayObstacle != null) {
+            return replayObstacle;
+        }
+        int readStart = 0;
+        for (StepEnd step : steps) {
+            if (step.replayObstacle() != null
+                    && reads.subList(readStart, step.readEnd()).stream()
+                            .anyMatch(read -> Arrays.equals(read.key(), key))) {
+                return step.replayObstacle();
+            }
+            readStart = step.readEnd();
+        }
+        return "the client has received its notices, or its text or parameters exceed 64 KiB";
     }
 
     boolean isLarge() {
@@ -178,16 +206,21 @@ final class RecordingTransaction extends BufferedTransaction {
         isWriteForbidden = isForbidden;
     }
 
-    void disableReplay() {
-        isReplayable = false;
+    void disableReplay(String obstacle) {
+        replayObstacle = obstacle;
     }
 
     /** Bars the replay of the steps so far that drew sequence values: it might draw fewer than currval has shown. */
     void fixSequenceValues() {
-        if (isReplayable) {
+        if (replayObstacle == null) {
             steps.replaceAll(
-                    step -> step.statement() != null && step.statement().hasSequenceValues()
-                            ? new StepEnd(step.readEnd(), step.writeEnd(), null, step.hasUnrecordedReads())
+                    step -> step.statement() != null && step.statement().hasValue(CapturedValues::isSequenceTag)
+                            ? new StepEnd(
+                                    step.readEnd(),
+                                    step.writeEnd(),
+                                    null,
+                                    "currval or lastval has read its sequence value",
+                                    step.hasUnrecordedReads())
                             : step);
         }
     }
@@ -208,12 +241,19 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     /** Ends the current step. Reads that were made since the last one, such as those of a prepare, belong to it. */
-    void endStep(@Nullable CapturedStatement statement) {
+    void endStep(@Nullable CapturedStatement statement, @Nullable String obstacle) {
         if (!isRecording && getWriteCount() == 0) {
             return; // It can never write.
         }
-        isReplayable &= steps.size() < MAX_REPLAYED_STEP_COUNT;
-        steps.add(new StepEnd(reads.size(), getWriteCount(), isReplayable ? statement : null, hasUnrecordedReads));
+        if (steps.size() == MAX_REPLAYED_STEP_COUNT) {
+            disableReplay("the transaction exceeds maxStatementCount=" + MAX_REPLAYED_STEP_COUNT);
+        }
+        steps.add(new StepEnd(
+                reads.size(),
+                getWriteCount(),
+                replayObstacle == null ? statement : null,
+                obstacle,
+                hasUnrecordedReads));
     }
 
     /** Removes every trace of the current statement, whose result nobody has seen. */
@@ -231,7 +271,7 @@ final class RecordingTransaction extends BufferedTransaction {
     void failStatement() {
         closeStatementCursors();
         rollbackToSavepoint(statementWriteStart);
-        endStep(null);
+        endStep(null, "it has failed");
     }
 
     /** Undoes the writes of all steps but the first stepCount, and keeps their reads as one step. */
@@ -243,11 +283,13 @@ final class RecordingTransaction extends BufferedTransaction {
         steps.subList(stepCount, steps.size()).clear();
         escrowReads.rollbackToStep(stepCount);
         receivedStepCount = Math.min(receivedStepCount, stepCount);
-        endStep(null);
+        endStep(null, "it was rolled back to a savepoint");
     }
 
     /** Frees the read and write sets once they are encoded, because applying them takes as much memory again. */
     void discardReadsAndWrites() {
+        disableReplay(
+                "the transaction exceeds maxKeyCount=" + LARGE_ELEMENT_COUNT + " or maxByteCount=" + LARGE_BYTE_COUNT);
         reads.clear();
         steps.clear();
         rollbackToSavepoint(0);
@@ -278,7 +320,7 @@ final class RecordingTransaction extends BufferedTransaction {
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
         KeyValueCursor rows = scan(start, end, reverse);
         return isRecording
-                        && isReplayable
+                        && replayObstacle == null
                         && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
                 ? new MatchRecordingCursor(rows, this::attachMatches)
                 : rows;
@@ -381,7 +423,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private void abandonReadSet(SqlException reason) {
         readSetOverflow = reason;
         isRecording = false;
-        isReplayable = false;
+        disableReplay("the transaction has too many reads");
         reads.clear();
         reads.trimToSize();
         readByteCount = 0;

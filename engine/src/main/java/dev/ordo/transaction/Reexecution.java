@@ -4,6 +4,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
@@ -112,6 +113,7 @@ final class Reexecution {
             if (statement == null
                     || step.hasUnrecordedReads()
                     || statement.hasNotices()
+                    || statement.hasValue(tag -> tag == CapturedValues.SETTING)
                     || !statement.hasSettingsOf(context)) {
                 return null;
             }

@@ -28,7 +28,6 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.system.SystemRelations;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.ReadMode;
@@ -51,6 +50,7 @@ final class SiteServices {
     final Cluster cluster;
     final Scheduler scheduler;
     final Counters counters = new Counters();
+    final HeapLimit heapLimit = new HeapLimit(this);
     final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
     final SessionRegistry sessions = new SessionRegistry(Runtime.getRuntime().maxMemory() / 4);
     final StatementStatistics statements = new StatementStatistics();
@@ -94,7 +94,7 @@ final class SiteServices {
         this.random = random;
         functions = new SiteFunctions(extraFunctions);
         sqlEngine = new SqlEngine(functions.getSiteObjects());
-        catalogStore = new CatalogStore(SystemRelations.ALL);
+        catalogStore = sqlEngine.getCatalogStore();
         stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
         stateMachine.getLocks().setTicketListener(ticket -> LockSupport.unpark(lockWaitersByTicket.get(ticket)));
         submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());

@@ -223,10 +223,11 @@ public final class Transaction {
             capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
                     + (text.length() > LONG_TEXT_LENGTH ? HeapEstimates.estimatePlanBytes(text) : 0);
             if (capturedByteCount > MAX_CAPTURED_BYTES) {
-                current.disableReplay();
+                current.disableReplay("the statements and parameters exceed maxByteCount=" + MAX_CAPTURED_BYTES);
             }
         }
         endStep(statement, parameters, current, result);
+
         return result;
     }
 
@@ -234,7 +235,7 @@ public final class Transaction {
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
         CapturedStatement captured =
                 current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
-        current.endStep(context.isDenied() ? null : captured);
+        current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
         if (captured != null && context.isDenied()) {
             reexecution.addDeniedStatement(current, captured);
         }
@@ -269,7 +270,7 @@ public final class Transaction {
         if (isUpdate) {
             growthGate.recordUpdate("");
         }
-        current.endStep(null);
+        current.endStep(null, "it is a COPY or another utility command");
         return result;
     }
 
@@ -379,7 +380,7 @@ public final class Transaction {
             current.closeCursors(0);
             if (context.hasDeferredChecks()) {
                 runGuarded(current, mode, () -> checkDeferredConstraints(current));
-                current.endStep(null);
+                current.endStep(null, "it is the check of a deferred constraint");
             }
             outcome = site.committer.commit(
                     current,
@@ -553,7 +554,9 @@ public final class Transaction {
                 if (current.getReadMode() == ReadMode.NON_BLOCKING) {
                     throw WouldBlockException.INSTANCE;
                 }
-                current.disableReplay(); // Its later reads interleave with those of other statements.
+                // Its later reads interleave with those of other statements.
+                current.disableReplay("a result exceeds maxRowCount=" + MAX_BUFFERED_ROW_COUNT + " or maxByteCount="
+                        + MAX_BUFFERED_BYTES);
                 return new QueryResult(
                         new BufferedResult(rows, rows.size(), ""), byteCount, new Remainder(source, current));
             }
@@ -563,7 +566,7 @@ public final class Transaction {
         current.closeStatementCursors();
         retainedByteCount += byteCount;
         if (retainedByteCount > MAX_RETAINED_BYTES) {
-            current.disableReplay();
+            current.disableReplay("the results exceed maxByteCount=" + MAX_RETAINED_BYTES);
         }
         return new QueryResult(buffered, byteCount, null);
     }

@@ -10,7 +10,9 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -18,6 +20,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /** A client of a {@link VirtualCluster}. Its methods run the cluster while they wait. */
 final class TestClient extends SystemClient {
     final List<String> notices = new ArrayList<>();
+    final Map<String, String> settings = new HashMap<>();
     TransactionOptions options = TransactionOptions.DEFAULT;
 
     IntervalStyle intervalStyle = IntervalStyle.POSTGRES;
@@ -54,6 +57,11 @@ final class TestClient extends SystemClient {
     @Override
     public void sendNotice(String severity, SqlException notice) {
         notices.add(severity + ": " + notice.getMessage());
+    }
+
+    @Override
+    public String findSetting(String name) {
+        return settings.get(name);
     }
 
     @Override

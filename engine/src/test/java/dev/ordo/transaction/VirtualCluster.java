@@ -73,6 +73,10 @@ final class VirtualCluster {
         return sites;
     }
 
+    List<Entry> listEntries() {
+        return order.stream().map(OrderedEntry::entry).toList();
+    }
+
     long getNanoTime() {
         return nowNanos;
     }

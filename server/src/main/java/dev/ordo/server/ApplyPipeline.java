@@ -1,11 +1,13 @@
 package dev.ordo.server;
 
 import com.google.common.collect.Queues;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.DeliveryListener;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.storage.Store;
 import dev.ordo.transaction.Engine;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +20,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries delivered entries from the protocol thread to the engine. One thread decodes optimistically delivered
@@ -25,6 +30,8 @@ import java.util.function.BiConsumer;
  * broadcast bounds the entries in here, by {@code maxUnappliedBytes}.
  */
 final class ApplyPipeline implements DeliveryListener, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApplyPipeline.class);
+    private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
     private static final long PUBLISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** An entry usually waits tens of milliseconds for its acks, so decoding in groups saves wake-ups for free. */
     private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -43,10 +50,13 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private record Slot(Entry entry, CompletableFuture<DecodedEntry> decoded) {}
 
+    private record Progress(Entry entry, long startNanos) {}
+
     private record UniformBatch(List<Slot> slots, long deliveryNanos) {}
 
     private final Engine engine;
     private final Store store;
+    private final EntrySkip skip;
     private final PublicationListener publicationListener;
     private final BiConsumer<String, Boolean> stateTransferStarter;
     private final ExecutorService decodeThread;
@@ -65,15 +75,20 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private long decodeDeadlineNanos;
     private volatile boolean isClosed;
 
+    /** Null while the apply thread has nothing to do. */
+    private volatile @Nullable Progress progress;
+
     ApplyPipeline(
             Engine engine,
             Store store,
+            EntrySkip skip,
             PublicationListener publicationListener,
             BiConsumer<String, Boolean> stateTransferStarter,
             int prefetchThreadCount,
             SiteThreads threads) {
         this.engine = engine;
         this.store = store;
+        this.skip = skip;
         this.publicationListener = publicationListener;
         this.stateTransferStarter = stateTransferStarter;
         decodeThread = threads.createCommitPathThread("decode");
@@ -94,7 +109,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         if (undecodedSlots.isEmpty()) {
             decodeDeadlineNanos = System.nanoTime() + DECODE_INTERVAL_NANOS;
         }
-        Slot slot = new Slot(entry, new CompletableFuture<>());
+        Slot slot = new Slot(skip.filterEntry(entry), new CompletableFuture<>());
         optimisticSlots.addLast(slot);
         undecodedSlots.add(slot);
     }
@@ -203,9 +218,14 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         List<Entry> unpublishedEntries = new ArrayList<>();
         long publishDeadlineNanos = 0;
         while (!isClosed) {
+            progress = null;
             UniformBatch batch = takeBatch();
             for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
                 Slot slot = batch.slots().get(index);
+                progress = new Progress(slot.entry(), System.nanoTime());
+                if (skip.isSkipped(slot.entry()) && !awaitSkipVotes()) {
+                    return;
+                }
                 if (!unpublishedEntries.isEmpty() && !slot.decoded().isDone()) {
                     // Its decoding may wait for this publication.
                     publishEntries(unpublishedEntries, System.nanoTime() - batch.deliveryNanos());
@@ -213,7 +233,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 if (unpublishedEntries.isEmpty()) {
                     publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
                 }
-                engine.applyEntry(slot.decoded().join());
+                applyEntry(slot);
                 unpublishedEntries.add(slot.entry());
                 long nowNanos = System.nanoTime();
                 boolean isIdle = index == batch.slots().size() - 1 && applyQueue.isEmpty();
@@ -231,6 +251,37 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             store.getWriter().publish();
         }
         return batches.getFirst();
+    }
+
+    /** Returns false if the pipeline is closed first. */
+    private boolean awaitSkipVotes() {
+        skip.castVote();
+        while (!isClosed && !skip.listAwaitedSiteIds().isEmpty()) {
+            Uninterruptibles.sleepUninterruptibly(VOTE_POLL_INTERVAL);
+        }
+        return !isClosed;
+    }
+
+    private void applyEntry(Slot slot) {
+        try {
+            engine.applyEntry(slot.decoded().join());
+        } catch (RuntimeException | Error failure) {
+            LOGGER.error("Cannot apply the entry with seqno={}", slot.entry().seqno());
+            throw failure;
+        }
+    }
+
+    /** Describes the entry on which the apply thread has spent over timeout, or returns null. Thread-safe. */
+    @Nullable
+    String findStall(Duration timeout) {
+        Progress current = progress;
+        if (current == null || System.nanoTime() - current.startNanos() <= timeout.toNanos()) {
+            return null;
+        }
+        return "the apply thread is stuck at seqno=" + current.entry().seqno()
+                + (skip.isSkipped(current.entry())
+                        ? ", and needs the votes of the sites " + skip.listAwaitedSiteIds() + " to skip it"
+                        : "");
     }
 
     private void publishEntries(List<Entry> entries, long queueDelayNanos) {

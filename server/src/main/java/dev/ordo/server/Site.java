@@ -44,6 +44,7 @@ final class Site implements SiteMonitor.Source {
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
     private static final int HOT_ROW_COUNT = 10;
     private static final int MIN_RETAINED_SEGMENTS = 4;
+    private static final Duration SKIP_VOTE_INTERVAL = Duration.ofMillis(500);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
     /** Lets the detach messages commit, and the commits before them get this site's progress reports. */
@@ -57,6 +58,7 @@ final class Site implements SiteMonitor.Source {
     private final SiteCluster cluster;
     private final Recovery recovery;
     private final Engine engine;
+    private final ApplyPipeline pipeline;
     private final PgServer clientListener;
     private volatile @Nullable String storeFailure;
 
@@ -126,9 +128,15 @@ final class Site implements SiteMonitor.Source {
                 new EngineScheduler(scheduler, protocolThread),
                 new SecureRandom(),
                 recovery.getAdminFunctions());
-        ApplyPipeline pipeline = new ApplyPipeline(
+        EntrySkip skip = new EntrySkip(
+                directory.getPath(),
+                configuration.get(Setting.SKIP_SEQNO),
+                configuration.get(Setting.SKIP_ABSENT_SITES),
+                () -> listPeerIds(configuration.getSiteId()));
+        pipeline = new ApplyPipeline(
                 engine,
                 store,
+                skip,
                 entries -> {
                     watermark.recordApplied(entries.getLast());
                     cluster.handlePublished(entries);
@@ -162,7 +170,9 @@ final class Site implements SiteMonitor.Source {
         closer.register(new DiskSpaceTasks(
                 diskSpace, dataDirectory, log, store, network, protocolThread::getStatus, threads)::close);
         network.setTopicHandler(PeerNetwork.ENGINE_TOPIC, engine::handlePeerMessage);
+        network.setTopicHandler(PeerNetwork.SKIP_TOPIC, skip::handleVote);
         network.start();
+        sendSkipVotes(skip, scheduler);
         engine.start();
         try {
             clientListener = PgServer.start(
@@ -214,6 +224,18 @@ final class Site implements SiteMonitor.Source {
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
                 configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private List<Integer> listPeerIds(int siteId) {
+        return protocolThread.getStatus().configuration().sites().stream()
+                .map(site -> site.id())
+                .filter(id -> id != siteId)
+                .toList();
+    }
+
+    private void sendSkipVotes(EntrySkip skip, SystemScheduler scheduler) {
+        skip.sendVote((peerId, vote) -> network.sendMessage(peerId, PeerNetwork.SKIP_TOPIC, vote));
+        scheduler.schedule(() -> sendSkipVotes(skip, scheduler), SKIP_VOTE_INTERVAL.toNanos());
     }
 
     private boolean isCatchingUp() {
@@ -278,7 +300,7 @@ final class Site implements SiteMonitor.Source {
         if (clientListener.getHeartbeatAge().compareTo(timeout) > 0) {
             return "a client event loop is stuck";
         }
-        return null;
+        return pipeline.findStall(timeout);
     }
 
     /** Hands over the sequencer role, and ends each client's session between its transactions. */

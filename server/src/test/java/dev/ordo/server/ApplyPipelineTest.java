@@ -3,6 +3,7 @@ package dev.ordo.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
@@ -14,7 +15,9 @@ import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,11 +25,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Each entry here fills the limit of decoded bytes, so the next is decoded only after its publication. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ApplyPipelineTest {
     private static final int ENTRY_BYTES = 5 << 20;
+    private static final long SKIPPED_SEQNO = 13;
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final SiteThreads threads = new SiteThreads(failures::add);
@@ -34,9 +39,11 @@ class ApplyPipelineTest {
     private final MemoryStore store = new MemoryStore();
     private ApplyPipeline pipeline;
     private byte[] payload;
+    private EntrySkip skip;
 
     @BeforeEach
-    void startPipeline() {
+    void startPipeline(@TempDir Path directory) {
+        skip = new EntrySkip(directory, SKIPPED_SEQNO, List.of(4), () -> List.of(2, 3, 4));
         Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
         SplittableRandom random = new SplittableRandom(1);
         byte[] command = new byte[ENTRY_BYTES];
@@ -44,7 +51,7 @@ class ApplyPipelineTest {
         payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(command)));
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
         Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
-        pipeline = new ApplyPipeline(engine, store, _ -> {}, (_, _) -> {}, 1, threads);
+        pipeline = new ApplyPipeline(engine, store, skip, _ -> {}, (_, _) -> {}, 1, threads);
         pipeline.deliverOptimistic(new Entry(2, 0, 0, new Rejoin(1, 1)));
     }
 
@@ -85,6 +92,36 @@ class ApplyPipelineTest {
 
         pipeline.close();
         assertThat(store.getPublishedSeqno()).isBetween(3L, 4L);
+    }
+
+    @Test
+    void skipsAnUndecodableEntryOnceAllSitesHaveVoted() {
+        for (long seqno = 3; seqno <= SKIPPED_SEQNO + 1; seqno++) {
+            payload = seqno == SKIPPED_SEQNO
+                    ? new byte[] {99}
+                    : MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Barrier()));
+            deliverPayloads(seqno, seqno);
+        }
+        pipeline.deliverUniform(SKIPPED_SEQNO - 1);
+        waitForPublication(SKIPPED_SEQNO - 1);
+        List<Integer> informedSiteIds = new ArrayList<>();
+        skip.sendVote((siteId, _) -> informedSiteIds.add(siteId));
+        assertThat(informedSiteIds).isEmpty();
+        await().until(() -> pipeline.findStall(Duration.ZERO) == null);
+
+        skip.handleVote(2, Longs.toByteArray(SKIPPED_SEQNO));
+        skip.handleVote(3, Longs.toByteArray(SKIPPED_SEQNO + 1));
+        pipeline.deliverUniform(SKIPPED_SEQNO + 1);
+        pipeline.flush();
+        await().untilAsserted(() -> assertThat(pipeline.findStall(Duration.ofMillis(200)))
+                .isEqualTo("the apply thread is stuck at seqno=13, and needs the votes of the sites [3] to skip it"));
+        assertThat(store.getPublishedSeqno()).isEqualTo(SKIPPED_SEQNO - 1);
+
+        skip.handleVote(3, Longs.toByteArray(SKIPPED_SEQNO));
+        waitForPublication(SKIPPED_SEQNO + 1);
+        skip.sendVote((siteId, _) -> informedSiteIds.add(siteId));
+        assertThat(informedSiteIds).containsExactly(2, 3, 4);
+        pipeline.close();
     }
 
     private void deliverPayloads(long firstSeqno, long lastSeqno) {

@@ -40,6 +40,13 @@ public interface ExecutionContext extends FunctionContext {
      */
     void chargeRows(int rowCount);
 
+    @Override
+    default void denyReplayBefore(int clusterVersion, String construct) {
+        if (getClusterVersion() < clusterVersion) {
+            denyReplay(construct);
+        }
+    }
+
     /** Returns the ledger of a replay, or null in a first execution. */
     default @Nullable PlanningLedger getPlanningLedger() {
         return null;

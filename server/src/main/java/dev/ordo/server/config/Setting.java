@@ -1,6 +1,8 @@
 package dev.ordo.server.config;
 
+import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Ordering;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -137,6 +139,16 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "true",
             "Whether a transaction that cannot commit any more is aborted before it is broadcast.",
             Setting::parseBoolean);
+    public static final Setting<Long> SKIP_SEQNO = define(
+            "engine.skip_seqno",
+            "0",
+            "For emergencies: an entry that no site can apply. It is skipped once all sites have this setting.",
+            Setting::parseSeqno);
+    public static final Setting<List<Integer>> SKIP_ABSENT_SITES = define(
+            "engine.skip_absent_sites",
+            "none",
+            "The ids of sites that are down, and are known not to have applied engine.skip_seqno.",
+            Setting::parseSiteIds);
     public static final Setting<Boolean> REPLAY_ORACLE = define(
             "engine.replay_oracle",
             "false",
@@ -202,6 +214,23 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             case "timestamp" -> Ordering.TIMESTAMP;
             default -> throw new IllegalArgumentException("sequencer or timestamp");
         };
+    }
+
+    private static long parseSeqno(String text) {
+        if (!text.matches("\\d{1,18}")) {
+            throw new IllegalArgumentException("a seqno, or 0");
+        }
+        return Long.parseLong(text);
+    }
+
+    private static List<Integer> parseSiteIds(String text) {
+        return text.equals("none")
+                ? List.of()
+                : Splitter.on(',')
+                        .trimResults()
+                        .splitToStream(text)
+                        .map(id -> parseInteger(id, 1, Configuration.MAX_SITE_ID))
+                        .toList();
     }
 
     private static boolean parseBoolean(String text) {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The stored form of a catalog object: a byte for its kind, then its record components as JSON. A
@@ -61,6 +62,22 @@ final class CatalogCodec {
 
     static boolean isEnum(byte[] value) {
         return KINDS.get(value[0]) == EnumDefinition.class;
+    }
+
+    /** Returns false only if the object in value has no type with one of typeOids. */
+    static boolean mayUseType(byte[] value, Set<Integer> typeOids) {
+        for (int index = 0; index < value.length; index++) {
+            if (value[index] == '[') {
+                int oid = 0;
+                while (Character.isDigit(value[index + 1])) {
+                    oid = oid * 10 + value[++index] - '0';
+                }
+                if (typeOids.contains(oid)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Decodes {@code value}, whose types are in {@code catalog}. */

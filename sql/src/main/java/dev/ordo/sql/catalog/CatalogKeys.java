@@ -34,6 +34,10 @@ public final class CatalogKeys {
         return encodeKey(OBJECT, oid);
     }
 
+    static int decodeOid(byte[] objectKey) {
+        return ByteBuffer.wrap(objectKey).getInt(2);
+    }
+
     static byte[] encodeCounterKey(int sequenceOid) {
         return encodeKey(SEQUENCE_COUNTER, sequenceOid);
     }

@@ -2,11 +2,8 @@ package dev.ordo.sql.catalog;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogStore {
     private static final int CACHED_VERSION_COUNT = 16;
 
-    private record LoadedCatalog(byte[] versionValue, Catalog catalog) {}
+    private record LoadedCatalog(byte[] versionValue, StoredCatalog stored) {}
 
-    private final ObjectIndex systemObjects;
+    private final StoredCatalog emptyCatalog;
     /** Evicts the least recently used. A policy based on frequency would refuse new versions. */
-    private final Cache<CatalogVersion, Catalog> catalogs = CacheBuilder.newBuilder()
+    private final Cache<CatalogVersion, StoredCatalog> catalogs = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(CACHED_VERSION_COUNT)
             .build();
@@ -32,7 +29,7 @@ public final class CatalogStore {
         for (SystemRelation relation : systemRelations) {
             objects = objects.withObject(relation);
         }
-        this.systemObjects = objects;
+        this.emptyCatalog = StoredCatalog.createEmpty(objects);
     }
 
     /** Writes the catalog of a new cluster, with one administrator. The writes depend on the arguments alone. */
@@ -57,42 +54,19 @@ public final class CatalogStore {
         LoadedCatalog loaded = mostRecent;
         if (loaded == null || !Arrays.equals(loaded.versionValue(), versionValue)) {
             VersionEntry entry = VersionEntry.decode(versionValue);
-            Catalog catalog = catalogs.getIfPresent(entry.version());
+            StoredCatalog catalog = catalogs.getIfPresent(entry.version());
             if (catalog == null) {
                 // Read outside the cache's lock, for which an event loop must not wait.
-                Catalog read = new Catalog(entry.version(), readObjects(transaction, entry));
+                StoredCatalog parent = entry.parent() == null ? null : catalogs.getIfPresent(entry.parent());
+                StoredCatalog read = parent != null
+                        ? parent.loadChild(entry, transaction)
+                        : (loaded == null ? emptyCatalog : loaded.stored())
+                                .loadByComparison(entry.version(), transaction);
                 catalog = Objects.requireNonNullElse(catalogs.asMap().putIfAbsent(entry.version(), read), read);
             }
             loaded = new LoadedCatalog(versionValue, catalog);
             mostRecent = loaded;
         }
-        return loaded.catalog();
-    }
-
-    private ObjectIndex readObjects(KeyValueTransaction transaction, VersionEntry entry) {
-        Catalog parent = entry.parent() == null ? null : catalogs.getIfPresent(entry.parent());
-        ObjectIndex objects = parent == null ? systemObjects : parent.objects;
-        List<byte[]> values = new ArrayList<>();
-        if (parent == null) {
-            try (KeyValueCursor cursor =
-                    transaction.scanUnrecorded(CatalogKeys.OBJECTS_START, CatalogKeys.OBJECTS_END, false)) {
-                while (cursor.next()) {
-                    values.add(cursor.getValue());
-                }
-            }
-        } else {
-            for (int oid : entry.changedOids()) {
-                objects = objects.withoutObject(oid);
-                byte[] value = transaction.getUnrecorded(CatalogKeys.encodeObjectKey(oid));
-                if (value != null) {
-                    values.add(value);
-                }
-            }
-        }
-        values.sort(Comparator.comparing(value -> !CatalogCodec.isEnum(value))); // The other objects refer to enums.
-        for (byte[] value : values) {
-            objects = objects.withObject(CatalogCodec.decode(value, new Catalog(entry.version(), objects)));
-        }
-        return objects;
+        return loaded.stored().catalog();
     }
 }

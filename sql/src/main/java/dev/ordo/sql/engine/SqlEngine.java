@@ -39,6 +39,10 @@ public final class SqlEngine {
         this.plans = new PlanCache(this, siteObjects);
     }
 
+    public CatalogStore getCatalogStore() {
+        return catalogStore;
+    }
+
     Execution createExecution(KeyValueTransaction transaction, ExecutionContext context) {
         return new Execution(plans, catalogStore, transaction, context);
     }

@@ -22,7 +22,7 @@ public record Regex(Pattern pattern, int size) {
 
     private static final long CASE_WORK_PER_TOKEN = 1 << 18;
 
-    private static final long SOURCE_CHARACTER_COST = 2000;
+    private static final long SOURCE_CHARACTER_COST = 3000;
     private static final long UNICODE_CLASS_COST = 300_000;
     private static final long ATOM_COST = 1000;
     private static final long MATCH_STEP_COST = 40;
@@ -43,7 +43,7 @@ public record Regex(Pattern pattern, int size) {
 
     /** Returns the most nanoseconds that compiling source and one search of textLength characters take. */
     public static long estimateCost(String source, int textLength) {
-        return source.length() * SOURCE_CHARACTER_COST
+        return (source.length() + 16) * SOURCE_CHARACTER_COST
                 + UNICODE_CLASS.matcher(source).results().count() * UNICODE_CLASS_COST
                 + RegexSyntax.parse(source).size() * (ATOM_COST + MATCH_STEP_COST * textLength);
     }

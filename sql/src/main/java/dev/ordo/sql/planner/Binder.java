@@ -134,6 +134,13 @@ final class Binder {
         deniedConstruct = construct;
     }
 
+    /** As {@link #denyReplay}, for a construct whose result was another before clusterVersion. */
+    void denyReplayBefore(int clusterVersion, String construct) {
+        if (environment.getClusterVersion() < clusterVersion) {
+            denyReplay(construct);
+        }
+    }
+
     ReplayProfile createReplayProfile(Operator root) {
         return new ReplayProfile(
                 stepCount + slotCount / SLOTS_PER_STEP,

@@ -242,6 +242,9 @@ final class FromBinder {
         String outputName = routine != null && routine.getOutputParameters().size() == 1
                 ? routine.getOutputParameters().getFirst().name()
                 : functionName.contains("_array_elements") ? "value" : null;
+        if (routine != null && outputName != null) {
+            binder.denyReplayBefore(3, "a function with one OUT parameter in FROM");
+        }
         String columnName =
                 outputName != null ? outputName : alias != null && calls.size() == 1 ? alias.name() : functionName;
         BoundQuery results = new BoundQuery(

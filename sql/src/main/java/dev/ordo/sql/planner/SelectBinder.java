@@ -84,6 +84,9 @@ final class SelectBinder {
                 && !block.readsSetCall(Source.concatenate(sortTargets, distinctTargets).stream()
                         .map(index -> targets.get(index).value())
                         .toList());
+        if (!block.setCalls.isEmpty() && expandsSetsLast) {
+            binder.denyReplayBefore(3, "DISTINCT ON with a set-returning function");
+        }
         if (!block.setCalls.isEmpty() && !expandsSetsLast) {
             source = SelectBlock.expandSets(binder, source, block.setCalls, binder.allocateSlots(1));
         }

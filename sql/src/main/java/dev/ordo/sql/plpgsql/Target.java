@@ -43,6 +43,7 @@ record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> s
             return;
         }
         if (variable.type().kind() == TypeKind.JSONB) {
+            activation.execution.denyReplay("an assignment to a subscript of a jsonb variable");
             List<@Nullable Object> path = new ArrayList<>();
             subscripts.forEach(
                     subscript -> path.add(subscript.evaluate(activation).value()));

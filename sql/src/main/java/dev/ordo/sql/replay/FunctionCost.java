@@ -26,7 +26,7 @@ public enum FunctionCost {
     /** Compiles the second argument, which has to be ASCII, and searches the first once. */
     REGEX;
 
-    private static final long CALL_COST = 1000;
+    private static final long CALL_COST = 3000;
 
     /** How much slower than a comparison a linear function may process a value. */
     private static final long LINEAR_FACTOR = 16;

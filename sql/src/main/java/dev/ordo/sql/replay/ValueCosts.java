@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCosts {
     private static final long VALUE_COST = 40;
     private static final long CHARACTER_COST = 3;
-    private static final long CAST_COST = 200;
 
     /** How much slower than a comparison parsing or formatting may process a value. */
     private static final long TEXT_CONVERSION_FACTOR = 48;
+
+    private static final long SLOW_CONVERSION_FACTOR = 600;
 
     private static final long NAME_LOOKUP_WEIGHT = 8;
 
@@ -81,12 +82,20 @@ public final class ValueCosts {
                 || source.kind() != target.kind()
                 || source.kind() == TypeKind.RECORD) {
             cost = LongMath.saturatedMultiply(
-                    CAST_COST + TEXT_CONVERSION_FACTOR * cost, Math.max(getTypeWeight(source), getTypeWeight(target)));
+                    (isSlowToConvert(sourceElement, targetElement) || isSlowToConvert(targetElement, sourceElement)
+                                    ? SLOW_CONVERSION_FACTOR
+                                    : TEXT_CONVERSION_FACTOR)
+                            * cost,
+                    Math.max(getTypeWeight(source), getTypeWeight(target)));
         }
         context.chargeCost(cost);
         // An array has at most one element for each character of its text.
         long maxElementCount = target.isArray() ? estimateCost(value) / CHARACTER_COST : 1;
         context.chargeCost(LongMath.saturatedMultiply(maxElementCount, estimatePaddingCost(targetElement)));
+    }
+
+    private static boolean isSlowToConvert(SqlType type, SqlType other) {
+        return type.kind() == TypeKind.INTERVAL || (type.kind() == TypeKind.FLOAT && other.kind() != TypeKind.INTEGER);
     }
 
     /** Returns the cost of the spaces or zeros that the modifier of type may add to a value. */

@@ -47,6 +47,11 @@ public interface ValueContext {
     /** Announces construct, which is outside the replayable subset. It ends a replay, and marks a first execution. */
     default void denyReplay(String construct) {}
 
+    /** As {@link #denyReplay}, for a construct whose result was another before clusterVersion. */
+    default void denyReplayBefore(int clusterVersion, String construct) {
+        denyReplay(construct);
+    }
+
     /** Charges a replay for work of at most cost nanoseconds that is about to start. It throws past the budget. */
     default void chargeCost(long cost) {}
 

@@ -1,0 +1,62 @@
+package dev.ordo.transaction;
+
+import com.google.common.base.Splitter;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.Rejoin;
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.StoreWriter;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Applies the recorded payloads of a cluster of one site to its recorded founding state. */
+final class FrozenLog {
+    private static final String CLUSTER_RECORD_KEY = "0056";
+
+    private final StateMachine stateMachine;
+    private long payloadCount;
+
+    /** @param clusterVersion replaces the recorded one, unless it is 0 */
+    FrozenLog(String foundingRows, int clusterVersion) {
+        MemoryStore store = new MemoryStore();
+        StoreWriter writer = store.getWriter();
+        writer.beginEntry(1);
+        for (String row : Splitter.on(' ').split(foundingRows)) {
+            List<String> fields = Splitter.onPattern("[=@]").splitToList(row);
+            byte[] value = HexFormat.of().parseHex(fields.get(1));
+            if (clusterVersion != 0 && fields.getFirst().equals(CLUSTER_RECORD_KEY)) {
+                value[1] = (byte) clusterVersion;
+            }
+            writer.put(HexFormat.of().parseHex(fields.getFirst()), value);
+        }
+        writer.publish();
+        SqlEngine sqlEngine = new SqlEngine(SiteObjects.NONE);
+        stateMachine = new StateMachine(store, sqlEngine, sqlEngine.getCatalogStore(), false);
+        stateMachine.apply(new DecodedEntry(new Entry(2, 0, 0, new Rejoin(1, 1))));
+    }
+
+    /** Applies the next payload, and returns the state digest and the outcome of each message. */
+    String applyPayload(byte[] payload) {
+        payloadCount++;
+        DecodedEntry entry =
+                new DecodedEntry(new Entry(2 + payloadCount, 0, 0, new Payload(1, 1, payloadCount, false, payload)));
+        stateMachine.apply(entry);
+        stateMachine.publish();
+        StringBuilder result = new StringBuilder(Long.toHexString(entry.getStateDigest()));
+        for (int i = 0; i < entry.getMessages().size(); i++) {
+            result.append(
+                    switch (entry.getOutcome(i)) {
+                        case Outcome.Replayed _ -> ",replayed";
+                        case Outcome.Failed failed -> "," + failed.error().code();
+                        case Outcome.Conflict conflict -> "," + conflict.reason();
+                        default -> "";
+                    });
+        }
+        return result.toString();
+    }
+}

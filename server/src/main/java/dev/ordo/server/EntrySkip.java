@@ -1,0 +1,99 @@
+package dev.ordo.server;
+
+import com.google.common.primitives.Longs;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.log.StateFile;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.MessageCodec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An operator's way past an entry that no site can apply. A site votes to skip it once it has stopped directly before
+ * it, and skips it when all others have voted too. A site that has applied the entry never votes, so no commit that has
+ * been acknowledged is skipped.
+ */
+final class EntrySkip {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EntrySkip.class);
+
+    private final Path voteFile;
+    private final long configuredSeqno;
+    private final Set<Integer> agreeingSiteIds = ConcurrentHashMap.newKeySet();
+    private final Supplier<List<Integer>> peerIdSupplier;
+    private volatile boolean hasVoted;
+
+    /**
+     * @param directory holds a file for each vote of this site
+     * @param configuredSeqno the entry to skip, or 0
+     * @param absentSiteIds the sites for which the operator vouches that they have not applied the entry
+     */
+    EntrySkip(
+            Path directory, long configuredSeqno, List<Integer> absentSiteIds, Supplier<List<Integer>> peerIdSupplier) {
+        this.configuredSeqno = configuredSeqno;
+        this.peerIdSupplier = peerIdSupplier;
+        voteFile = directory.resolve("skip-" + configuredSeqno);
+        hasVoted = Files.exists(voteFile);
+        agreeingSiteIds.addAll(absentSiteIds);
+    }
+
+    boolean isSkipped(Entry entry) {
+        return entry.seqno() == configuredSeqno;
+    }
+
+    /** Returns entry, without its messages if it is to be skipped. */
+    Entry filterEntry(Entry entry) {
+        if (!isSkipped(entry) || !(entry.body() instanceof Payload payload)) {
+            return entry;
+        }
+        return new Entry(
+                entry.seqno(),
+                entry.view(),
+                entry.stableSeqno(),
+                new Payload(
+                        payload.originSiteId(),
+                        payload.incarnation(),
+                        payload.counter(),
+                        payload.startsEpoch(),
+                        MessageCodec.encodeBatch(0, new ByteWriter())));
+    }
+
+    /** Records durably that this site has applied everything before the entry, and not the entry. */
+    void castVote() {
+        try {
+            StateFile.writePortable(voteFile, Longs.toByteArray(configuredSeqno));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        hasVoted = true;
+        LOGGER.warn("Skipping the entry with seqno={} once all sites have voted for that", configuredSeqno);
+    }
+
+    /** Sends the vote, if this site has cast it, to each peer. */
+    void sendVote(BiConsumer<Integer, byte[]> sender) {
+        if (hasVoted) {
+            peerIdSupplier.get().forEach(peerId -> sender.accept(peerId, Longs.toByteArray(configuredSeqno)));
+        }
+    }
+
+    void handleVote(int siteId, byte[] vote) {
+        if (Longs.fromByteArray(vote) == configuredSeqno) {
+            agreeingSiteIds.add(siteId);
+        }
+    }
+
+    List<Integer> listAwaitedSiteIds() {
+        return peerIdSupplier.get().stream()
+                .filter(siteId -> !agreeingSiteIds.contains(siteId))
+                .toList();
+    }
+}

@@ -1,0 +1,93 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** A catalog with the stored form of its objects, so that another version is loaded by decoding only what differs. */
+record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid) {
+    private static final byte[] DELETED = {};
+
+    static StoredCatalog createEmpty(ObjectIndex systemObjects) {
+        return new StoredCatalog(new Catalog(CatalogVersion.INITIAL, systemObjects), TreePMap.empty());
+    }
+
+    /** Loads the version of entry, whose parent is this one. */
+    StoredCatalog loadChild(VersionEntry entry, KeyValueTransaction transaction) {
+        Map<Integer, byte[]> changes = new HashMap<>();
+        for (int oid : entry.changedOids()) {
+            changes.put(
+                    oid,
+                    Objects.requireNonNullElse(transaction.getUnrecorded(CatalogKeys.encodeObjectKey(oid)), DELETED));
+        }
+        return applyChanges(entry.version(), changes);
+    }
+
+    /** Loads version, which may differ from this one in any object. */
+    StoredCatalog loadByComparison(CatalogVersion version, KeyValueTransaction transaction) {
+        Map<Integer, byte[]> unseenValues = new HashMap<>(valuesByOid);
+        Map<Integer, byte[]> changes = new HashMap<>();
+        try (KeyValueCursor cursor =
+                transaction.scanUnrecorded(CatalogKeys.OBJECTS_START, CatalogKeys.OBJECTS_END, false)) {
+            while (cursor.next()) {
+                int oid = CatalogKeys.decodeOid(cursor.getKey());
+                if (!Arrays.equals(unseenValues.remove(oid), cursor.getValue())) {
+                    changes.put(oid, cursor.getValue());
+                }
+            }
+        }
+        unseenValues.keySet().forEach(oid -> changes.put(oid, DELETED));
+        return applyChanges(version, changes);
+    }
+
+    private StoredCatalog applyChanges(CatalogVersion version, Map<Integer, byte[]> changes) {
+        addEnumUsers(changes);
+        ObjectIndex objects = catalog.objects;
+        PSortedMap<Integer, byte[]> newValuesByOid = valuesByOid;
+        List<byte[]> newValues = new ArrayList<>();
+        for (Map.Entry<Integer, byte[]> change : changes.entrySet()) {
+            objects = objects.withoutObject(change.getKey());
+            if (change.getValue().length == 0) {
+                newValuesByOid = newValuesByOid.minus(change.getKey());
+            } else {
+                newValuesByOid = newValuesByOid.plus(change.getKey(), change.getValue());
+                newValues.add(change.getValue());
+            }
+        }
+        newValues.sort(Comparator.comparing(value -> !CatalogCodec.isEnum(value))); // The other objects refer to enums.
+        for (byte[] value : newValues) {
+            objects = objects.withObject(CatalogCodec.decode(value, new Catalog(version, objects)));
+        }
+        return new StoredCatalog(new Catalog(version, objects), newValuesByOid);
+    }
+
+    /** The types in an object embed an enum's name and labels, so the users of a changed enum are decoded again. */
+    private void addEnumUsers(Map<Integer, byte[]> changes) {
+        Set<Integer> typeOids = new HashSet<>();
+        for (int oid : changes.keySet()) {
+            if (catalog.findObject(oid) instanceof EnumDefinition) {
+                typeOids.add(oid);
+                typeOids.add(Objects.requireNonNull(catalog.findType(oid))
+                        .arrayType()
+                        .oid());
+            }
+        }
+        if (!typeOids.isEmpty()) {
+            valuesByOid.forEach((oid, value) -> {
+                if (CatalogCodec.mayUseType(value, typeOids)) {
+                    changes.putIfAbsent(oid, value);
+                }
+            });
+        }
+    }
+}
