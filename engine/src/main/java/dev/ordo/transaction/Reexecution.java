@@ -71,19 +71,20 @@ final class Reexecution {
             for (CapturedStatement captured : statements) {
                 PreparedSql statement = captured.statement();
                 byte[] expectedDigest = Invocation.computeResultDigest(
-                        statement, captured.result().getBuffered());
+                        statement, captured.result().getBuffered(), null);
                 context.setRepeatedValues(captured.capturedValues());
                 QueryResult result = runner.runStep(statement, captured.parameters(), replacement, ReadMode.BLOCKING);
                 result.close();
                 if (!result.isBuffered()
                         || !Arrays.equals(
-                                expectedDigest, Invocation.computeResultDigest(statement, result.getBuffered()))) {
+                                expectedDigest,
+                                Invocation.computeResultDigest(statement, result.getBuffered(), null))) {
                     return null;
                 }
             }
             replacement.markResultsReceived();
             if (transaction.isWriteForbidden()) {
-                replacement.forbidWrites();
+                replacement.setWriteForbidden(true);
             }
             unused = transaction;
             return replacement;
