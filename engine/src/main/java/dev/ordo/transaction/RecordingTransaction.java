@@ -38,6 +38,10 @@ final class RecordingTransaction extends BufferedTransaction {
     private static final int READ_OVERHEAD_BYTES = 64;
 
     private static final int WRITE_OVERHEAD_BYTES = 128;
+
+/** A scan holds its current row as a block, as bytes and as values, and its result may hold an earlier one. */
+private static final int VALUE_COPY_COUNT = 4;
+
     private static final int RESERVATION_BYTES = 256 << 10;
     private static final byte CATALOG_PREFIX = 1;
 
@@ -67,7 +71,8 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean hasReadRows;
     private int receivedStepCount;
     private int matchedKeyCount;
-    private long readByteCount;
+    private int largestValueBytes;
+private long readByteCount;
     private long rangeRowCount;
     private long reservedByteCount;
 
@@ -384,6 +389,16 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     @Override
+protected void checkValueRead(int byteCount) {
+if (byteCount > largestValueBytes) {
+if (!tryReserveMemory(VALUE_COPY_COUNT * (byteCount - largestValueBytes))) {
+throw site.memory.createExhaustedError();
+}
+largestValueBytes = byteCount;
+}
+}
+
+@Override
     protected void checkWrite(Write write) {
         if (isWriteForbidden) {
             throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
@@ -434,8 +449,7 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     private long estimateByteCount() {
-        return readByteCount
-                + (long) reads.size() * READ_OVERHEAD_BYTES
+        return (long) VALUE_COPY_COUNT * largestValueBytes + readByteCount + (long) reads.size() * READ_OVERHEAD_BYTES
                 + getWriteByteCount()
                 + (long) getWriteCount() * WRITE_OVERHEAD_BYTES;
     }

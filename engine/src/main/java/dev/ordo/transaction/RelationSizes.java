@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Estimates the space that committed tables and indexes take at this site. */
 record RelationSizes(SiteServices site) {
     /** The store's estimate counts whole blocks and omits recent writes, so smaller ranges are scanned. */
-    private static final int MAX_SCANNED_BYTES = 1 << 20;
+    private static final int MAX_SCANNED_BYTES = 32 << 20;
 
     /** Returns null if there is no relation with oid. */
     @Nullable
