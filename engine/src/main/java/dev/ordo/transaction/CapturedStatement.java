@@ -38,6 +38,7 @@ record CapturedStatement(
         return roleName.equals(context.getRoleName())
                 && searchPath.equals(context.getSearchPath())
                 && timeZone.equals(context.getTimeZone())
-                && intervalStyle == context.getIntervalStyle();
+                && intervalStyle == context.getIntervalStyle()
+                && dateOrder == context.getDateOrder();
     }
 }

@@ -2,21 +2,11 @@ package dev.ordo.transaction;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Replayer;
-import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Moves a transaction's snapshot past the previous holders of its advisory locks, if its results so far allow it. */
 final class LockVisibility {
@@ -41,12 +31,7 @@ final class LockVisibility {
     void handleGrant(RecordingTransaction transaction, boolean isAfterWait) {
         hasWaited |= isAfterWait;
         isBehind = true;
-        advanceIfValid(
-                transaction,
-                latest -> transaction.isRecording()
-                        ? findChangedRead(transaction.getReads(), transaction, latest) == null
-                        : !transaction.hasReadRows(),
-                true);
+        advanceIfValid(transaction, latest -> areReadsUnchanged(transaction, latest));
     }
 
     /**
@@ -54,8 +39,7 @@ final class LockVisibility {
      *
      * @param reexecution tries to replace transaction by one on the latest snapshot
      */
-    void catchUp(
-            RecordingTransaction transaction, long transactionTimestamp, ReadMode mode, BooleanSupplier reexecution) {
+    void catchUp(RecordingTransaction transaction, ReadMode mode, BooleanSupplier reexecution) {
         if (!isBehind) {
             return;
         }
@@ -65,11 +49,8 @@ final class LockVisibility {
         advanceIfValid(
                 transaction,
                 latest -> (!transaction.hasReadRows() && transaction.getWriteCount() == 0)
-                        || (transaction.isRecording()
-                                && findChangedRead(transaction.getReads(), transaction, latest) == null),
-                true);
-        // The read set of a statement that runs again may differ, so the commit must replay it too.
-        advanceIfValid(transaction, latest -> replaysIdentically(transaction, transactionTimestamp, latest), false);
+                        || areReadsUnchanged(transaction, latest));
+
         if (missesPredecessor() && !reexecution.getAsBoolean()) {
             isBehind = true;
             hasWaited = true;
@@ -82,15 +63,14 @@ final class LockVisibility {
         hasWaited = false;
     }
 
-    private void advanceIfValid(
-            RecordingTransaction transaction, Predicate<Snapshot> isValid, boolean areReadsCurrent) {
+    private void advanceIfValid(RecordingTransaction transaction, Predicate<Snapshot> isValid) {
         if (!isBehind || transaction.getOpenCursorCount() > 0) {
             return;
         }
         Snapshot unused = site.store.acquireSnapshot();
         try {
             if (isValid.test(unused)) {
-                unused = transaction.replaceSnapshot(unused, areReadsCurrent);
+                unused = transaction.replaceSnapshot(unused);
                 isBehind = false;
                 hasWaited = false;
             }
@@ -99,42 +79,10 @@ final class LockVisibility {
         }
     }
 
-    /** Returns whether the statements so far have the same results and writes on latest. */
-    private boolean replaysIdentically(RecordingTransaction transaction, long transactionTimestamp, Snapshot latest) {
-        if (!transaction.isRecording()
-                || !transaction.isReplayable()
-                || !site.stateMachine.isReplayEnabled()
-                || !hasWaited) {
-            return false;
-        }
-        transaction.markResultsReceived();
-        List<Step> steps = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter)
-                .createReplayableSteps(transaction, false);
-        @Nullable Read[] changedReads = new Read[steps.size()];
-        for (int index = 0; index < steps.size(); index++) {
-            changedReads[index] = findChangedRead(steps.get(index).reads(), transaction, latest);
-        }
-        if (Arrays.stream(changedReads).allMatch(Objects::isNull)) {
-            return true;
-        }
-        Message.Commit commit =
-                new Message.Commit(transaction.getSnapshotSeqno(), transactionTimestamp, null, steps, 0, 0);
-        Replayer.Result result =
-                site.stateMachine.getReplayer().replay(commit, changedReads, latest, ReadMode.BLOCKING);
-        return result.outcome() instanceof Outcome.Replayed
-                && Arrays.equals(
-                        encodeWrites(result.writes()),
-                        encodeWrites(transaction.getWrites(0, transaction.getWriteCount())));
-    }
-
-    private static byte[] encodeWrites(List<Write> writes) {
-        return new Step(null, List.of(), writes).encode();
-    }
-
-    private static @Nullable Read findChangedRead(List<Read> reads, RecordingTransaction transaction, Snapshot latest) {
-        return reads.stream()
-                .filter(read -> !read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING))
-                .findFirst()
-                .orElse(null);
+    private static boolean areReadsUnchanged(RecordingTransaction transaction, Snapshot latest) {
+        return transaction.isRecording()
+                ? transaction.getReads().stream()
+                        .allMatch(read -> read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING))
+                : !transaction.hasReadRows();
     }
 }

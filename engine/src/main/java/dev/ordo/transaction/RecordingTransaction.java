@@ -39,8 +39,8 @@ final class RecordingTransaction extends BufferedTransaction {
 
     private static final int WRITE_OVERHEAD_BYTES = 128;
 
-/** A scan holds its current row as a block, as bytes and as values, and its result may hold an earlier one. */
-private static final int VALUE_COPY_COUNT = 4;
+    /** A scan holds its current row as a block, as bytes and as values, and its result may hold an earlier one. */
+    private static final int VALUE_COPY_COUNT = 4;
 
     private static final int RESERVATION_BYTES = 256 << 10;
     private static final byte CATALOG_PREFIX = 1;
@@ -72,7 +72,7 @@ private static final int VALUE_COPY_COUNT = 4;
     private int receivedStepCount;
     private int matchedKeyCount;
     private int largestValueBytes;
-private long readByteCount;
+    private long readByteCount;
     private long rangeRowCount;
     private long reservedByteCount;
 
@@ -107,15 +107,11 @@ private long readByteCount;
         return snapshotSeqno;
     }
 
-    /**
-     * Takes over latest for later reads, and returns the previous snapshot.
-     *
-     * @param areReadsCurrent whether the reads so far need certification only from latest on
-     */
-    Snapshot replaceSnapshot(Snapshot latest, boolean areReadsCurrent) {
+    /** Takes over latest, on which the reads so far must be valid, and returns the previous snapshot. */
+    Snapshot replaceSnapshot(Snapshot latest) {
         Snapshot previous = snapshot;
         snapshot = latest;
-        snapshotSeqno = areReadsCurrent ? latest.getSeqno() : snapshotSeqno;
+        snapshotSeqno = latest.getSeqno();
         setState(latest);
         return previous;
     }
@@ -389,16 +385,16 @@ private long readByteCount;
     }
 
     @Override
-protected void checkValueRead(int byteCount) {
-if (byteCount > largestValueBytes) {
-if (!tryReserveMemory(VALUE_COPY_COUNT * (byteCount - largestValueBytes))) {
-throw site.memory.createExhaustedError();
-}
-largestValueBytes = byteCount;
-}
-}
+    protected void checkValueRead(int byteCount) {
+        if (byteCount > largestValueBytes) {
+            if (!tryReserveMemory(VALUE_COPY_COUNT * (byteCount - largestValueBytes))) {
+                throw site.memory.createExhaustedError();
+            }
+            largestValueBytes = byteCount;
+        }
+    }
 
-@Override
+    @Override
     protected void checkWrite(Write write) {
         if (isWriteForbidden) {
             throw new SqlException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
@@ -449,7 +445,9 @@ largestValueBytes = byteCount;
     }
 
     private long estimateByteCount() {
-        return (long) VALUE_COPY_COUNT * largestValueBytes + readByteCount + (long) reads.size() * READ_OVERHEAD_BYTES
+        return (long) VALUE_COPY_COUNT * largestValueBytes
+                + readByteCount
+                + (long) reads.size() * READ_OVERHEAD_BYTES
                 + getWriteByteCount()
                 + (long) getWriteCount() * WRITE_OVERHEAD_BYTES;
     }

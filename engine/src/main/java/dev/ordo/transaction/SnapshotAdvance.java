@@ -47,7 +47,7 @@ final class SnapshotAdvance {
                     return false;
                 }
             }
-            unused = transaction.replaceSnapshot(unused, true);
+            unused = transaction.replaceSnapshot(unused);
             lastAttemptNanos = site.scheduler.getNanoTime();
             return true;
         } finally {

@@ -254,8 +254,7 @@ public final class Transaction {
     }
 
     private RecordingTransaction catchUpWithLocks(ReadMode mode) {
-        context.lockVisibility.catchUp(
-                Objects.requireNonNull(recording), context.getTransactionTimestamp(), mode, this::tryReexecute);
+        context.lockVisibility.catchUp(Objects.requireNonNull(recording), mode, this::tryReexecute);
         return Objects.requireNonNull(recording);
     }
 

@@ -79,8 +79,10 @@ class AdvisoryLockTest extends ServerFixture {
         assertThat(otherClient.readUntilReady()).endsWith("C:ALTER TABLE", "C:COMMIT", "Z:I");
     }
 
-    @Test
-    void waiterThatReceivedAnOverwrittenValueAborts() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "unchecked"})
+    void waiterThatReceivedAnOverwrittenValueAborts(String escrow) throws IOException {
+        client.queryRows("ALTER TABLE seats ALTER sold SET (escrow = %s)".formatted(escrow));
         client.queryRows("BEGIN; SELECT pg_advisory_xact_lock_shared(1); UPDATE seats SET sold = 5");
         startWaiter(otherClient, "BEGIN; SELECT sold FROM seats; SELECT pg_advisory_xact_lock(1)");
         client.queryRows("COMMIT");
