@@ -26,7 +26,7 @@ public record Entry(long seqno, long view, long stableSeqno, Body body) {
     }
 
     /** Returns the view number of the entry before this one, for log matching. */
-    long getPreviousView() {
+    public long getPreviousView() {
         return body instanceof View installedView ? installedView.previousView() : view;
     }
 

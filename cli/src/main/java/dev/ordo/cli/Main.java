@@ -7,6 +7,7 @@ import dev.ordo.cli.faults.FaultTestCommand;
 import dev.ordo.cli.faults.HistoryCommand;
 import dev.ordo.cli.recovery.BackupCommand;
 import dev.ordo.cli.recovery.ImportCommand;
+import dev.ordo.cli.recovery.ReplicaCommand;
 import dev.ordo.cli.recovery.RestoreCommand;
 import dev.ordo.cli.recovery.SiteCommand;
 import dev.ordo.cli.recovery.VerifyCommand;
@@ -40,7 +41,8 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             ImportCommand.class,
-            SiteCommand.class);
+            SiteCommand.class,
+            ReplicaCommand.class);
 
     private Main() {}
 

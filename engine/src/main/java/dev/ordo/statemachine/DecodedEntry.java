@@ -3,7 +3,9 @@ package dev.ordo.statemachine;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the order with its messages and, once it is applied, their outcomes. */
 public final class DecodedEntry {
@@ -12,20 +14,26 @@ public final class DecodedEntry {
     private final Entry entry;
     private final MessageCodec.Batch batch;
     private final int originSiteId;
+    private final @Nullable ReplicaHeader replicaHeader;
     private final long payloadHash;
     private final Outcome[] outcomes;
     private final List<Message.Commit> exposingCommits = new ArrayList<>();
     private long stateDigest;
+    private boolean isIgnored;
 
     /** Decodes entry. This needs no state, so it runs off the apply thread. */
     public DecodedEntry(Entry entry) {
         this.entry = entry;
         if (entry.body() instanceof Payload payload) {
-            batch = MessageCodec.decodeBatch(payload.data());
+            byte[] data = payload.data();
+            replicaHeader = ReplicaHeader.findIn(data);
+            batch = MessageCodec.decodeBatch(
+                    replicaHeader == null ? data : Arrays.copyOfRange(data, ReplicaHeader.BYTES, data.length));
             originSiteId = payload.originSiteId();
             payloadHash = Hashes.hashBytes(payload.data());
         } else {
             batch = NO_BATCH;
+            replicaHeader = null;
             originSiteId = 0;
             payloadHash = 0;
         }
@@ -65,6 +73,16 @@ public final class DecodedEntry {
         return originSiteId;
     }
 
+    /** Returns the site or replica whose engine created the messages, or 0 for an entry of the broadcast itself. */
+    public int getOriginId() {
+        return replicaHeader == null ? originSiteId : replicaHeader.replicaId();
+    }
+
+    /** Returns whether the {@link ReplicaTable} rejected the applied entry, so that its messages have no outcomes. */
+    public boolean isIgnored() {
+        return isIgnored;
+    }
+
     public long getBatchId() {
         return batch.id();
     }
@@ -86,6 +104,15 @@ public final class DecodedEntry {
     /** Returns the digest of the order and its effects through this entry. The entry must have been applied. */
     public long getStateDigest() {
         return stateDigest;
+    }
+
+    @Nullable
+    ReplicaHeader getReplicaHeader() {
+        return replicaHeader;
+    }
+
+    void markIgnored() {
+        isIgnored = true;
     }
 
     long getPayloadHash() {

@@ -123,6 +123,15 @@ public sealed interface Message {
     /** Below cluster version 3: takes an exclusive advisory lock if it is free, or releases it. ownerId is the ticket. */
     record ChangeLock(long lockId, long ownerId, boolean isAcquire) implements Message {}
 
+    /** Adds a replica to the cluster, or removes it. The answer is whether that changed anything. */
+    record SetReplicaMembership(int replicaId, boolean isMember) implements Message {}
+
+    /**
+     * Ends the run of a replica that holds no lease, and releases its attachments, chunks and locks. From a site, it has no
+     * effect if the run has had a payload after lastSeqno. The answer is whether the run ended.
+     */
+    record EndReplicaRun(int replicaId, long lastSeqno) implements Message {}
+
     /** An administrative command, which the state machine passes on uninterpreted. */
     record Command(byte[] command) implements Message {}
 }

@@ -40,6 +40,8 @@ public final class MessageCodec {
     private static final int ACQUIRE_LOCK = 24;
     private static final int RELEASE_LOCKS = 25;
     private static final int WATCH_TABLE = 32;
+    private static final int SET_REPLICA_MEMBERSHIP = 40;
+    private static final int END_REPLICA_RUN = 41;
 
     private static final int HAS_REQUEST_KEY = 1;
     private static final int HAS_GUARDS = 2;
@@ -141,6 +143,12 @@ public final class MessageCodec {
                         .writeLong(lock.lockId())
                         .writeLong(lock.ownerId())
                         .writeBoolean(lock.isAcquire());
+            case Message.SetReplicaMembership change ->
+                out.writeByte(SET_REPLICA_MEMBERSHIP)
+                        .writeByte(change.replicaId())
+                        .writeBoolean(change.isMember());
+            case Message.EndReplicaRun end ->
+                out.writeByte(END_REPLICA_RUN).writeByte(end.replicaId()).writeVarLong(end.lastSeqno());
             case Message.Command command -> out.writeByte(COMMAND).writeSizedBytes(command.command());
         };
     }
@@ -169,6 +177,8 @@ public final class MessageCodec {
                         in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
             case RELEASE_LOCKS -> new Message.ReleaseLocks(CommitGuards.decodeTickets(in));
             case CHANGE_LOCK -> new Message.ChangeLock(in.readLong(), in.readLong(), in.readBoolean());
+            case SET_REPLICA_MEMBERSHIP -> new Message.SetReplicaMembership(in.readByte(), in.readBoolean());
+            case END_REPLICA_RUN -> new Message.EndReplicaRun(in.readByte(), in.readVarLong());
             case COMMAND -> new Message.Command(in.readSizedBytes());
             default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");
         };

@@ -86,7 +86,8 @@ public final class StateMachine {
         long seqno = store.getPublishedSeqno() + 1;
         StoreWriter writer = store.getWriter();
         writer.beginEntry(seqno);
-        for (char kind : new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.ADVISORY_LOCK}) {
+        for (char kind :
+                new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.ADVISORY_LOCK, SystemKeys.REPLICA}) {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
         writer.put(
@@ -151,17 +152,20 @@ public final class StateMachine {
         hasUnpublishedEntries = true;
         record.digest = Hashes.chain(Hashes.chain(record.digest, entry.getSeqno()), entry.getPayloadHash());
         switch (entry.getEntry().body()) {
-            case Payload payload -> {
+            case Payload _ when !admitPayload(entry) -> entry.markIgnored();
+            case Payload _ -> {
                 List<Message> messages = entry.getMessages();
                 transactions.beginEntry(messages.size());
                 for (int index = 0; index < messages.size(); index++) {
-                    entry.setOutcome(index, applyMessage(payload.originSiteId(), messages.get(index)));
+                    entry.setOutcome(index, applyMessage(entry.getOriginId(), messages.get(index)));
                 }
             }
             case Rejoin rejoin -> forgetSessions(rejoin.siteId());
             case View view ->
                 locks.releaseSites(
-                        entry.getSeqno(), siteId -> !view.memberSiteIds().contains(siteId));
+                        entry.getSeqno(),
+                        siteId -> !ReplicaTable.isReplicaId(siteId)
+                                && !view.memberSiteIds().contains(siteId));
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
                         .filter(site -> configuration.findSite(site.id()).isEmpty())
@@ -186,6 +190,11 @@ public final class StateMachine {
 
     private OrderState getOrderState() {
         return Objects.requireNonNull(storedOrderState, "the store holds no cluster state");
+    }
+
+    private boolean admitPayload(DecodedEntry entry) {
+        ReplicaHeader header = entry.getReplicaHeader();
+        return header == null || ReplicaTable.admitPayload(writer, entry.getSeqno(), header, entry.getBatchId());
     }
 
     private void forgetSessions(int lostSiteId) {
@@ -219,6 +228,17 @@ public final class StateMachine {
                 return locks.acquire(originSiteId, request);
             }
             case Message.ReleaseLocks release -> locks.release(getOrderState().getSeqno(), release.tickets());
+            case Message.SetReplicaMembership change -> {
+                return new Outcome.Answer(ReplicaTable.setMembership(writer, change));
+            }
+            case Message.EndReplicaRun end -> {
+                boolean hasEnded = ReplicaTable.endRun(writer, getOrderState().getSeqno(), originSiteId, end);
+                if (hasEnded) {
+                    forgetSessions(end.replicaId());
+                    AttachmentTable.detachAll(writer, end.replicaId());
+                }
+                return new Outcome.Answer(hasEnded);
+            }
             case Message.Detach detach -> {
                 return new Outcome.Answer(AttachmentTable.detach(writer, originSiteId, detach));
             }
@@ -240,7 +260,14 @@ public final class StateMachine {
     }
 
     private Outcome applyLease(int originSiteId, Message.Lease lease) {
-        record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
+        if (!ReplicaTable.isReplicaId(originSiteId)) {
+            record.recordLease(originSiteId, lease, getOrderState().getConfiguration());
+        }
+        if (record.getClusterVersion() > ClusterRecord.SUPPORTED_VERSION) {
+            throw new IllegalStateException(
+                    "the sites use clusterVersion=%d, but supportedVersion=%d; upgrade this replica"
+                            .formatted(record.getClusterVersion(), ClusterRecord.SUPPORTED_VERSION));
+        }
         RequestTable.expire(writer, record);
         watches.expireWatches(record.getOrderedTimeMillis());
         if (lease.isStarting()) {

@@ -12,6 +12,7 @@ final class SystemKeys {
     static final char REQUEST_FILTER = 'F';
     static final char HEAP_SIZE = 'H';
     static final char ADVISORY_LOCK = 'L';
+    static final char REPLICA = 'P';
     static final char REQUEST = 'R';
     static final char TABLE_WATCH = 'W';
     static final char CHANGE_LOG = 'X';

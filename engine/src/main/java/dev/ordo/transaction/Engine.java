@@ -15,6 +15,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -23,6 +24,7 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.activity.SessionRegistry;
 import dev.ordo.transaction.activity.StatementStatistics;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -184,6 +186,17 @@ public final class Engine implements AutoCloseable {
         commandListener = listener;
     }
 
+    /** Returns the site through which the replica submits its payloads, or 0 if it does not run. */
+    public int getReplicaSiteId(int replicaId) {
+        return site.replicas.getSiteId(replicaId);
+    }
+
+    /** At a replica: stops serving and ends the run, so that no commit waits for its lease and the next run starts at once. */
+    public CompletableFuture<?> endReplicaRun() {
+        site.lease.revoke();
+        return site.submitter.submit(new Message.EndReplicaRun(site.config.siteId(), 0));
+    }
+
     /** Handles what another site gave to {@link Cluster#sendToPeer}. */
     public void handlePeerMessage(int sourceSiteId, byte[] message) {
         site.scheduler.schedule(
@@ -262,19 +275,24 @@ public final class Engine implements AutoCloseable {
     }
 
     private boolean isRemote(DecodedEntry entry) {
-        return entry.getOriginSiteId() != site.config.siteId();
+        return entry.getOriginId() != site.config.siteId();
     }
 
     private void handlePublished(List<DecodedEntry> entries, long queueDelayNanos) {
         long nowNanos = site.scheduler.getNanoTime();
-        long originSites = 0;
+        BitSet originSites = new BitSet();
         boolean reportsEveryEntry = site.stateMachine.getClusterVersion() < Message.RequestProgress.MIN_CLUSTER_VERSION;
         for (DecodedEntry entry : entries) {
+            if (entry.isIgnored()) {
+                discardEntry(entry);
+                continue;
+            }
+            site.replicas.handleEntry(entry, nowNanos);
             List<Message> messages = entry.getMessages();
             for (int index = 0; index < messages.size(); index++) {
                 handlePublishedMessage(entry, messages.get(index), entry.getOutcome(index), nowNanos);
                 if (reportsEveryEntry || messages.get(index) instanceof Message.RequestProgress) {
-                    originSites |= 1L << entry.getOriginSiteId();
+                    originSites.set(entry.getOriginId());
                 }
             }
             if (isRemote(entry)) {
@@ -289,7 +307,7 @@ public final class Engine implements AutoCloseable {
     }
 
     private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
-        int originSiteId = entry.getOriginSiteId();
+        int originSiteId = entry.getOriginId();
         if (message instanceof Message.Commit commit) {
             countOutcome(outcome);
             if (!site.turns.isIdle() && outcome.isCommitted() && EarlyAbort.hasExposedRows(commit)) {
@@ -300,11 +318,15 @@ public final class Engine implements AutoCloseable {
             site.turns.handleRequest(request.key(), originSiteId, nowNanos);
         } else if (message instanceof Message.Lease lease) {
             site.attachments.handleLease(originSiteId, lease, nowNanos);
-            if (site.digests.checkLease(entry, lease) && !site.lease.isRevoked()) {
+            if (!ReplicaTable.isReplicaId(originSiteId)
+                    && site.digests.checkLease(entry, lease)
+                    && !site.lease.isRevoked()) {
                 site.lease.revoke();
                 site.submitter.close();
                 site.cluster.reportDivergence(lease.digestSeqno());
             }
+        } else if (message instanceof Message.EndReplicaRun end && ((Outcome.Answer) outcome).value()) {
+            site.replicas.handleRunEnd(end.replicaId(), entry.getSeqno());
         } else if (message instanceof Message.Attach attach) {
             site.attachments.handleAttach(attach.clientIdentity(), originSiteId, entry.getSeqno());
         } else if (message instanceof Message.Detach detach && ((Outcome.Answer) outcome).value()) {
@@ -339,6 +361,7 @@ public final class Engine implements AutoCloseable {
         site.progress.tick(nowNanos);
         site.heapLimit.tick();
         site.attachments.tick(nowNanos);
+        site.replicas.tick(site.lease.isCurrent(), nowNanos);
         site.admission.tick(site.lease.isUsable(), nowNanos);
         site.claims.tick(nowNanos);
         site.turns.tick(nowNanos);

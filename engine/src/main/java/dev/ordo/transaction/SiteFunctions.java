@@ -175,6 +175,15 @@ final class SiteFunctions {
         add(
                 new SiteObjects.Function("ordo_set_request_retention", List.of(Types.INT4), Types.VOID, true),
                 SiteFunctions::setRequestRetention);
+        addReplicaFunction("ordo_add_replica", true);
+        addReplicaFunction("ordo_remove_replica", false);
+    }
+
+    private void addReplicaFunction(String name, boolean isMember) {
+        add(
+                new SiteObjects.Function(name, List.of(Types.INT4), Types.TEXT, true),
+                (arguments, connection) -> ReplicaAdministration.setMembership(
+                        connection.site, ((Long) arguments[0]).intValue(), isMember));
     }
 
     private void add(String name, List<SqlType> argumentTypes, SqlType resultType, Body body) {

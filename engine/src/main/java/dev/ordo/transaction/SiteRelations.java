@@ -53,7 +53,8 @@ final class SiteRelations {
                             new ResultColumn("aborts", Types.INT8),
                             new ResultColumn("early_aborts", Types.INT8))),
             new SiteObjects.Relation(
-                    STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))));
+                    STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))),
+            ReplicaAdministration.RELATION);
 
     private SiteRelations() {}
 
@@ -63,6 +64,7 @@ final class SiteRelations {
             case PREPARED_STATEMENTS -> context.getConnection().client.listPreparedStatements();
             case ActivityRelations.ACTIVITY -> new ActivityRelations(context.getConnection()).readSessions();
             case ActivityRelations.STATEMENTS -> new ActivityRelations(context.getConnection()).readStatements();
+            case ReplicaAdministration.RELATION_NAME -> ReplicaAdministration.readRows(site);
             case SITES -> readSites(site);
             case HOT_ROWS -> readHotRows(site, context);
             case STATISTICS -> readStatistics(site);

@@ -11,6 +11,7 @@ import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.coordinator.consistency.DigestMonitor;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.coordinator.consistency.PeerProgress;
+import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.coordinator.consistency.SeqnoWaiters;
 import dev.ordo.coordinator.contention.Claims;
 import dev.ordo.coordinator.contention.EarlyAbort;
@@ -69,6 +70,7 @@ final class SiteServices {
     final LeaseKeeper lease;
     final PeerProgress progress;
     final Attachments attachments;
+    final ReplicaRuns replicas;
     final AdmissionControl admission;
     final Claims claims;
     final Turns turns;
@@ -107,6 +109,7 @@ final class SiteServices {
         turns = new Turns(config.siteId(), scheduler, submitter);
         earlyAbort = new EarlyAbort(store, stateMachine, turns);
         sequences = new SequenceBlocks(scheduler, submitter);
+        replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());
         seqnoWaiters = new SeqnoWaiters(store, scheduler);
         committer = new Committer(this);
         schemaChanges = new SchemaChangeExpiry(this);

@@ -39,6 +39,8 @@ class MessageCodecTest {
                 new Message.DeclareHeap(1L << 33),
                 new Message.Barrier(),
                 new Message.WatchTable(300),
+                new Message.SetReplicaMembership(254, true),
+                new Message.EndReplicaRun(200, 1L << 40),
                 new Message.RequestProgress(),
                 new Message.RequestTurn(KEY),
                 new Message.Attach("zoë"),

@@ -9,6 +9,7 @@ import dev.ordo.recovery.TransferMessage.Manifest;
 import dev.ordo.recovery.TransferMessage.OpenCheckpoint;
 import dev.ordo.recovery.TransferMessage.ReadFile;
 import dev.ordo.recovery.TransferMessage.Refusal;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.StorageException;
 import dev.ordo.transport.BulkChannel;
 import dev.ordo.transport.BulkTransport;
@@ -54,6 +55,10 @@ final class Donor implements BulkTransport.Handler {
     private final TransferPacer pacer = new TransferPacer();
     private final AtomicLong sentBytes = new AtomicLong();
     private final Semaphore joinerPermits = new Semaphore(MAX_JOINER_COUNT);
+
+    /** Separate, so that a site never waits for a replica's copy. */
+    private final Semaphore replicaPermits = new Semaphore(MAX_JOINER_COUNT);
+
     private final Map<String, Manifest> manifests = new ConcurrentHashMap<>();
 
     Donor(Source source, Path checkpointsDirectory, TransferSettings settings) {
@@ -88,7 +93,8 @@ final class Donor implements BulkTransport.Handler {
 
     private void serveCheckpoint(TransferChannel channel) throws IOException {
         String refusalReason = source.findRefusalReason(channel.getPeerId(), true);
-        if (refusalReason != null || !joinerPermits.tryAcquire()) {
+        Semaphore permits = ReplicaTable.isReplicaId(channel.getPeerId()) ? replicaPermits : joinerPermits;
+        if (refusalReason != null || !permits.tryAcquire()) {
             channel.send(new Refusal(refusalReason != null ? refusalReason : "it is serving another site"));
             return;
         }
@@ -110,7 +116,7 @@ final class Donor implements BulkTransport.Handler {
             channel.send(new Refusal(String.valueOf(e.getMessage())));
         } finally {
             manifests.remove(checkpointId);
-            joinerPermits.release();
+            permits.release();
             StoreDirectories.deleteRecursively(directory);
             LOG.info("Released the checkpoint for site {}", channel.getPeerId());
         }

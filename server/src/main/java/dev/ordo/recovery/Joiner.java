@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Joiner implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
-    private static final Duration DONOR_POLL_INTERVAL = Duration.ofMillis(100);
+    static final Duration DONOR_POLL_INTERVAL = Duration.ofMillis(100);
     private static final long PROGRESS_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Kept free beside the copy, with a tenth of its size: for the log and for compactions. */
     private static final long MIN_SPARE_BYTES = 256 << 20;
@@ -43,12 +43,12 @@ final class Joiner implements AutoCloseable {
         }
     }
 
-    private final RecoveryHost host;
+    private final JoinerHost host;
     private final BulkTransport transport;
     private final StoreDirectories directories;
     private final TransferSettings settings;
     private final DiskSpace diskSpace;
-    private final DonorSelector selector;
+
     private final Thread thread =
             Thread.ofPlatform().name("ordo-state-transfer").daemon().unstarted(this::runTransfer);
 
@@ -63,12 +63,20 @@ final class Joiner implements AutoCloseable {
             StoreDirectories directories,
             TransferSettings settings,
             DiskSpace diskSpace) {
+        this(new SiteJoinerHost(host, settings), transport, directories, settings, diskSpace);
+    }
+
+    Joiner(
+            JoinerHost host,
+            BulkTransport transport,
+            StoreDirectories directories,
+            TransferSettings settings,
+            DiskSpace diskSpace) {
         this.host = host;
         this.transport = transport;
         this.directories = directories;
         this.settings = settings;
         this.diskSpace = diskSpace;
-        this.selector = new DonorSelector(settings.retryDelay().toNanos());
     }
 
     /** Starts the transfer, or makes a running one switch to a newer checkpoint. */
@@ -88,7 +96,7 @@ final class Joiner implements AutoCloseable {
 
     private void runTransfer() {
         try {
-            awaitSequencer();
+            host.awaitDonors();
             while (!isClosed && !attemptTransfer()) {
                 reportPhase(Phase.SELECTING_DONOR);
                 Thread.sleep(DONOR_POLL_INTERVAL);
@@ -98,18 +106,8 @@ final class Joiner implements AutoCloseable {
         }
     }
 
-    /** A starting site hears its peers one by one. Choosing before it knows the sequencer might choose that site. */
-    private void awaitSequencer() throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + settings.timeout().toNanos() / 2;
-        while (host.getBroadcastStatus().sequencerSiteId() == 0 && System.nanoTime() - deadlineNanos < 0) {
-            Thread.sleep(DONOR_POLL_INTERVAL);
-        }
-        // The peers that connected together with the sequencer report their state within a heartbeat or two.
-        Thread.sleep(settings.retryDelay().dividedBy(4));
-    }
-
     private boolean attemptTransfer() throws InterruptedException {
-        Optional<Integer> donor = selector.selectDonor(host.getBroadcastStatus(), System.nanoTime());
+        Optional<Integer> donor = host.selectDonor();
         if (donor.isEmpty()) {
             return false;
         }
@@ -127,7 +125,7 @@ final class Joiner implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             lastError = CheckpointDownload.describeFailure(e);
             LOG.warn("The state transfer from site {} failed: {}", donor.get(), lastError);
-            selector.recordFailure(donor.get(), System.nanoTime());
+            host.recordFailure(donor.get());
         }
         return false;
     }

@@ -11,6 +11,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreFiles;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The recovery services of one running site: both ends of state transfer, verification, backup and membership. */
@@ -86,32 +88,56 @@ public final class Recovery implements AutoCloseable {
 
     /** Returns the SQL functions for administrators. Each blocks its caller until it is done, and returns text. */
     public List<SiteFunction> getAdminFunctions() {
+        return defineAdminFunctions(() -> this);
+    }
+
+    /** Returns the same functions for a replica, where each refuses. */
+    public static List<SiteFunction> createRefusingAdminFunctions() {
+        return defineAdminFunctions(() -> {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "this function does not run at a replica; connect to a site");
+        });
+    }
+
+    /** Returns the server of this site's checkpoints. */
+    public BulkTransport.Handler getDonor() {
+        return donor;
+    }
+
+    private static List<SiteFunction> defineAdminFunctions(Supplier<Recovery> recovery) {
         return List.of(
-                defineFunction("ordo_verify", List.of(), _ -> JSON.writeValueAsString(verifySites())),
+                defineFunction(
+                        "ordo_verify",
+                        List.of(),
+                        _ -> JSON.writeValueAsString(recovery.get().verifySites())),
                 defineFunction(
                         "ordo_backup",
                         List.of(Types.TEXT),
-                        arguments -> JSON.writeValueAsString(createBackup((String) arguments[0], false))),
+                        arguments ->
+                                JSON.writeValueAsString(recovery.get().createBackup((String) arguments[0], false))),
                 defineFunction(
                         "ordo_backup_stale",
                         List.of(Types.TEXT),
-                        arguments -> JSON.writeValueAsString(createBackup((String) arguments[0], true))),
+                        arguments -> JSON.writeValueAsString(recovery.get().createBackup((String) arguments[0], true))),
                 defineFunction(
                         "ordo_add_site",
                         List.of(Types.INT4, Types.TEXT),
-                        arguments -> membership.addSite(((Number) arguments[0]).intValue(), (String) arguments[1])),
+                        arguments -> recovery.get().membership.addSite(((Number) arguments[0]).intValue(), (String)
+                                arguments[1])),
                 defineFunction(
                         "ordo_replace_site",
                         List.of(Types.INT4, Types.TEXT),
-                        arguments -> membership.replaceSite(((Number) arguments[0]).intValue(), (String) arguments[1])),
+                        arguments -> recovery.get().membership.replaceSite(((Number) arguments[0]).intValue(), (String)
+                                arguments[1])),
                 defineFunction(
                         "ordo_remove_site",
                         List.of(Types.INT4),
-                        arguments -> membership.removeSite(((Number) arguments[0]).intValue())),
+                        arguments -> recovery.get().membership.removeSite(((Number) arguments[0]).intValue())),
                 defineFunction(
                         "ordo_recover_majority",
                         List.of(Types.BOOL),
-                        arguments -> membership.recoverMajority((Boolean) arguments[0])));
+                        arguments -> recovery.get().membership.recoverMajority((Boolean) arguments[0])));
     }
 
     /** Begins to serve checkpoints and to take part in verifications. Call it before the first entry is applied. */
@@ -240,7 +266,9 @@ public final class Recovery implements AutoCloseable {
         public @Nullable String findRefusalReason(int joinerId, boolean isNewTransfer) {
             BroadcastStatus status = host.getBroadcastStatus();
             // A certificate stays valid after its site's removal, so the configuration decides.
-            if (status.configuration().findSite(joinerId).isEmpty()) {
+            // A replica's membership is checked before its channel reaches the donor.
+            if (!ReplicaTable.isReplicaId(joinerId)
+                    && status.configuration().findSite(joinerId).isEmpty()) {
                 return "site %d is not in its configuration".formatted(joinerId);
             }
             if (repair.isStoreSuspect() || status.participation() == BroadcastStatus.Participation.STATE_TRANSFER) {

@@ -138,7 +138,8 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         });
     }
 
-    private List<Entry> readAvailableEntries(long firstSeqno, long lastSeqno, int maxBytes) {
+    /** Returns a prefix of the entries from firstSeqno through lastSeqno, or none if they cannot be read. Thread-safe. */
+    List<Entry> readAvailableEntries(long firstSeqno, long lastSeqno, int maxBytes) {
         try {
             return log.readRecords(firstSeqno, lastSeqno, maxBytes).stream()
                     .map(Entry::decode)

@@ -4,12 +4,14 @@ import com.google.common.primitives.Longs;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.log.StateFile;
+import dev.ordo.replica.AppliedLog;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.MessageCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +46,20 @@ final class EntrySkip {
         voteFile = directory.resolve("skip-" + configuredSeqno);
         hasVoted = Files.exists(voteFile);
         agreeingSiteIds.addAll(absentSiteIds);
+    }
+
+    /** Returns log as replicas may read it. It still holds skipped entries, so a replica copies a checkpoint to pass one. */
+    static AppliedLog.DiskLog withholdVotedEntries(Path directory, long configuredSeqno, AppliedLog.DiskLog log)
+            throws IOException {
+        Set<Long> votedSeqnos = new HashSet<>(Set.of(configuredSeqno));
+        try (var files = Files.newDirectoryStream(
+                directory, file -> file.getFileName().toString().matches("skip-\\d{1,18}"))) {
+            files.forEach(file ->
+                    votedSeqnos.add(Long.parseLong(file.getFileName().toString().substring("skip-".length()))));
+        }
+        return (firstSeqno, lastSeqno, maxBytes) -> log.readEntries(firstSeqno, lastSeqno, maxBytes).stream()
+                .takeWhile(entry -> !votedSeqnos.contains(entry.seqno()))
+                .toList();
     }
 
     boolean isSkipped(Entry entry) {

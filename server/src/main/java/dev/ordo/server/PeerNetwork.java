@@ -34,6 +34,7 @@ final class PeerNetwork implements Network, AutoCloseable {
     static final int REPORT_TOPIC = 2;
     static final int DISK_SHORTAGE_TOPIC = 11;
     static final int SKIP_TOPIC = 9;
+    static final int REPLICA_TOPIC = 16;
     private static final int BROADCAST_TOPIC = 0;
     private static final int ADDRESS_TOPIC = 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);

@@ -12,13 +12,18 @@ import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.StoreDirectories;
+import dev.ordo.replica.AppliedLog;
+import dev.ordo.replica.Feed;
+import dev.ordo.replica.ReportRouter;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreOptions;
@@ -39,10 +44,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The components of a site and their wiring, from opening the data directory's files to closing them. */
-final class Site implements SiteMonitor.Source {
+final class Site implements Node, SiteMonitor.Source {
     private static final Logger LOGGER = LoggerFactory.getLogger(Site.class);
     private static final int MAX_SEGMENT_BYTES = 32 << 20;
-    private static final int HOT_ROW_COUNT = 10;
+    static final int HOT_ROW_COUNT = 10;
     private static final int MIN_RETAINED_SEGMENTS = 4;
     private static final Duration SKIP_VOTE_INTERVAL = Duration.ofMillis(500);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
@@ -83,9 +88,7 @@ final class Site implements SiteMonitor.Source {
         if (DiskSpaceMonitor.isCritical(dataDirectory.getUsableSpace(), dataDirectory.getTotalSpace())) {
             log.adjustSpareFiles(true);
         }
-        store = RocksStore.open(
-                new StoreDirectories(directory.getPath()).prepareStore(),
-                StoreOptions.createDefault(configuration.getBlockCacheBytes()));
+        store = openStore(configuration, directory);
         closer.register(store::close);
         LogRecovery logRecovery = LogRecovery.recoverLog(
                 log, directory, readAppliedState(store), ClusterInitializer.createMembership(configuration.getSites()));
@@ -110,10 +113,13 @@ final class Site implements SiteMonitor.Source {
                 threads);
         closer.register(logStore::close);
         monitor = new SiteMonitor(configuration, this, metrics, network, threads);
+        ReportRouter router = new ReportRouter(configuration.getSiteId(), this::handleReport, this::forwardReport);
+        network.setTopicHandler(PeerNetwork.REPLICA_TOPIC, router::handleSiteFrame);
         cluster = new SiteCluster(
                 configuration.getSiteId(),
                 protocolThread,
                 network,
+                router,
                 monitor,
                 metrics,
                 diskSpace,
@@ -128,6 +134,21 @@ final class Site implements SiteMonitor.Source {
                 new EngineScheduler(scheduler, protocolThread),
                 new SecureRandom(),
                 recovery.getAdminFunctions());
+        AppliedLog appliedLog = AppliedLog.createOnDisk(
+                store.getPublishedSeqno(),
+                EntrySkip.withholdVotedEntries(
+                        directory.getPath(), configuration.get(Setting.SKIP_SEQNO), logStore::readAvailableEntries));
+        Feed feed = new Feed(
+                engine,
+                store,
+                cluster,
+                appliedLog,
+                router,
+                recovery.getDonor(),
+                configuration.get(Setting.FAILURE_TIMEOUT));
+        closer.register(feed::close);
+        network.getTransport().setReplicaHandler(feed);
+
         EntrySkip skip = new EntrySkip(
                 directory.getPath(),
                 configuration.get(Setting.SKIP_SEQNO),
@@ -140,6 +161,7 @@ final class Site implements SiteMonitor.Source {
                 entries -> {
                     watermark.recordApplied(entries.getLast());
                     cluster.handlePublished(entries);
+                    appliedLog.appendEntries(entries);
                 },
                 recovery::requireStateTransfer,
                 Math.max(4, configuration.getCpuCount()),
@@ -188,13 +210,19 @@ final class Site implements SiteMonitor.Source {
         monitor.start();
     }
 
-    private static @Nullable OrderState readAppliedState(RocksStore store) {
+    static RocksStore openStore(SiteConfiguration configuration, DataDirectory directory) throws IOException {
+        return RocksStore.open(
+                new StoreDirectories(directory.getPath()).prepareStore(),
+                StoreOptions.createDefault(configuration.getBlockCacheBytes()));
+    }
+
+    static @Nullable OrderState readAppliedState(RocksStore store) {
         try (Snapshot snapshot = store.acquireSnapshot()) {
             return Engine.readOrderState(snapshot);
         }
     }
 
-    private static EngineConfig createEngineConfig(SiteConfiguration configuration) {
+    static EngineConfig createEngineConfig(SiteConfiguration configuration) {
         return new EngineConfig(
                 configuration.getSiteId(),
                 configuration.get(Setting.BATCH_INTERVAL).toNanos(),
@@ -214,7 +242,7 @@ final class Site implements SiteMonitor.Source {
                 configuration.get(Setting.ORDERING));
     }
 
-    private static PgServerConfig createClientListenerConfig(SiteConfiguration configuration) throws IOException {
+    static PgServerConfig createClientListenerConfig(SiteConfiguration configuration) throws IOException {
         return new PgServerConfig(
                 configuration.getClientListenAddress(),
                 configuration.getSecurityFiles().createServerContext(),
@@ -236,6 +264,17 @@ final class Site implements SiteMonitor.Source {
     private void sendSkipVotes(EntrySkip skip, SystemScheduler scheduler) {
         skip.sendVote((peerId, vote) -> network.sendMessage(peerId, PeerNetwork.SKIP_TOPIC, vote));
         scheduler.schedule(() -> sendSkipVotes(skip, scheduler), SKIP_VOTE_INTERVAL.toNanos());
+    }
+
+    private void handleReport(int sourceId, byte[] message) {
+        engine.handlePeerMessage(sourceId, message);
+    }
+
+    private void forwardReport(int destinationId, byte[] frame) {
+        int siteId = ReplicaTable.isReplicaId(destinationId) ? engine.getReplicaSiteId(destinationId) : destinationId;
+        if (siteId != 0) {
+            network.sendMessage(siteId, PeerNetwork.REPLICA_TOPIC, frame);
+        }
     }
 
     private boolean isCatchingUp() {
@@ -262,7 +301,8 @@ final class Site implements SiteMonitor.Source {
         return logStore.getWriteFailure().orElse(recovery.describeCondition());
     }
 
-    List<HotRow> getHotRows() {
+    @Override
+    public List<HotRow> getHotRows() {
         return engine.getHotRows(HOT_ROW_COUNT);
     }
 
@@ -277,13 +317,14 @@ final class Site implements SiteMonitor.Source {
                 logStore.getSizeBytes());
     }
 
-    /** Makes this site report a failed disk until it is closed. */
-    void markStoreFailed(String reason) {
+    @Override
+    public void markStoreFailed(String reason) {
         storeFailure = reason;
     }
 
-    SiteMonitor getMonitor() {
-        return monitor;
+    @Override
+    public SiteStatus getStatus() {
+        return monitor.getStatus();
     }
 
     @Override
@@ -291,9 +332,8 @@ final class Site implements SiteMonitor.Source {
         return engine.getStatistics();
     }
 
-    /** Describes a thread that has made no progress for {@code timeout}, or returns null. */
-    @Nullable
-    String findStall(Duration timeout) {
+    @Override
+    public @Nullable String findStall(Duration timeout) {
         if (protocolThread.getStatusAge().compareTo(timeout) > 0) {
             return "the protocol thread is stuck";
         }
@@ -304,7 +344,8 @@ final class Site implements SiteMonitor.Source {
     }
 
     /** Hands over the sequencer role, and ends each client's session between its transactions. */
-    void drain(Duration timeout) {
+    @Override
+    public void drain(Duration timeout) {
         monitor.markDraining();
         long handoverDeadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
         protocolThread.post(Broadcast::prepareShutdown);

@@ -8,7 +8,9 @@ import dev.ordo.broadcast.OrderState;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.recovery.RecoveryHost;
+import dev.ordo.replica.ReportRouter;
 import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.statemachine.ReplicaTable;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -24,6 +26,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
     private final int siteId;
     private final ProtocolThread protocolThread;
     private final PeerNetwork network;
+    private final ReportRouter router;
     private final SiteMonitor monitor;
     private final SiteMetrics metrics;
     private final DiskSpaceMonitor diskSpace;
@@ -39,6 +42,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
             int siteId,
             ProtocolThread protocolThread,
             PeerNetwork network,
+            ReportRouter router,
             SiteMonitor monitor,
             SiteMetrics metrics,
             DiskSpaceMonitor diskSpace,
@@ -47,6 +51,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
         this.siteId = siteId;
         this.protocolThread = protocolThread;
         this.network = network;
+        this.router = router;
         this.monitor = monitor;
         this.metrics = metrics;
         this.diskSpace = diskSpace;
@@ -89,7 +94,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
 
     @Override
     public void sendToPeer(int peerId, byte[] message) {
-        network.sendMessage(peerId, PeerNetwork.ENGINE_TOPIC, message);
+        if (ReplicaTable.isReplicaId(peerId)) {
+            router.sendReport(peerId, message);
+        } else {
+            network.sendMessage(peerId, PeerNetwork.ENGINE_TOPIC, message);
+        }
     }
 
     @Override

@@ -233,7 +233,7 @@ final class SiteMonitor implements AutoCloseable {
         Rates rates = new Rates(previous, current, (double) (nowNanos - previousNanos) / 1e9);
         ClientOutcomes.Interval outcomes = metrics.getClientOutcomes().takeInterval();
         byte[] json = StatusJson.encode(new SiteReport(
-                getLocalState(current.broadcast()),
+                getLocalState(Objects.requireNonNull(current.broadcast())),
                 source.describeCondition(),
                 current.clients().openSessionCount(),
                 rates.computeRate(site -> site.clients().statementCount()),
@@ -243,7 +243,7 @@ final class SiteMonitor implements AutoCloseable {
                 outcomes.p50Millis(),
                 outcomes.p99Millis()));
         storeReport(localSite.id(), json);
-        for (PeerStatus peer : current.broadcast().peers()) {
+        for (PeerStatus peer : Objects.requireNonNull(current.broadcast()).peers()) {
             network.sendMessage(peer.siteId(), PeerNetwork.REPORT_TOPIC, json);
             if (peer.relaySiteId() != 0) {
                 byte[] route = {(byte) localSite.id(), (byte) peer.siteId()};

@@ -41,7 +41,7 @@ public final class SiteServer implements AutoCloseable {
     private final Closer serverCloser = Closer.create();
     private final AtomicBoolean isRestartRequested = new AtomicBoolean();
     private Closer siteCloser = Closer.create();
-    private volatile @Nullable Site site;
+    private volatile @Nullable Node site;
     private volatile boolean isClosed;
 
     private SiteServer(SiteConfiguration configuration) throws IOException {
@@ -87,14 +87,14 @@ public final class SiteServer implements AutoCloseable {
         isRestartRequested.set(false);
         siteCloser = Closer.create();
         try {
-            site = new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
+            site = createNode();
         } catch (StorageException exception) {
             if (!quarantineCorruptStore(exception)) {
                 throw exception;
             }
             stopSite();
             siteCloser = Closer.create();
-            site = new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
+            site = createNode();
         }
         LOGGER.info(
                 "Site {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
@@ -103,6 +103,12 @@ public final class SiteServer implements AutoCloseable {
                 configuration.getClientListenAddress(),
                 configuration.getPeerListenAddress(),
                 configuration.getAdminListenAddress());
+    }
+
+    private Node createNode() throws IOException {
+        return configuration.getLocalSite().isReplica()
+                ? new Replica(configuration, directory, metrics, threads, this::requestRestart, siteCloser)
+                : new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
     }
 
     private void requestRestart(String reason) {
@@ -138,7 +144,7 @@ public final class SiteServer implements AutoCloseable {
                 .map(StorageException.class::cast)
                 .findFirst()
                 .orElse(null);
-        Site current = site;
+        Node current = site;
         if (cause instanceof RollbackException) {
             scheduleRestart(() -> recoverFromRollback(cause));
         } else if (storeFailure == null || (current == null && !isRestartRequested.get())) {
@@ -197,15 +203,13 @@ public final class SiteServer implements AutoCloseable {
     }
 
     public SiteStatus getStatus() {
-        Site current = site;
+        Node current = site;
         SiteAddress address = configuration.getLocalSite();
-        return current == null
-                ? SiteStatus.createStarting(address.id(), address.name())
-                : current.getMonitor().getStatus();
+        return current == null ? SiteStatus.createStarting(address.id(), address.name()) : current.getStatus();
     }
 
     private List<HotRow> getHotRows() {
-        Site current = site;
+        Node current = site;
         return current == null ? List.of() : current.getHotRows();
     }
 
@@ -213,7 +217,7 @@ public final class SiteServer implements AutoCloseable {
         if (failure.isDone()) {
             return "the site has failed";
         }
-        Site current = site;
+        Node current = site;
         return current == null ? null : current.findStall(timeout);
     }
 
@@ -227,7 +231,7 @@ public final class SiteServer implements AutoCloseable {
 
     /** Prepares {@link #close}: hands over the sequencer role, and waits up to {@code timeout} for open transactions. */
     public synchronized void drain(Duration timeout) {
-        Site current = site;
+        Node current = site;
         if (current != null) {
             current.drain(timeout);
         }

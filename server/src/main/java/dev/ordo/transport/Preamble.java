@@ -43,7 +43,9 @@ record Preamble(int version, int sourceId, int destinationId, int channel, int r
             throw new ProtocolException("site %d uses peer protocol version %d, but this site supports only version %d"
                     .formatted(sourceId, version, VERSION));
         }
-        if (destinationId != localId || sourceId == localId || sourceId > Transport.MAX_SITE_ID) {
+        if (destinationId != localId
+                || sourceId == localId
+                || (sourceId > Transport.MAX_SITE_ID && channel != BULK_CHANNEL)) {
             throw new ProtocolException("a connection from site %d to site %d reached site %d: check the addresses"
                     .formatted(sourceId, destinationId, localId));
         }

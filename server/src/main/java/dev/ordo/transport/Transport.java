@@ -99,6 +99,7 @@ public final class Transport implements BulkTransport, Closeable {
 
     private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
+    private volatile @Nullable Handler replicaHandler;
     private volatile IntConsumer disconnectListener = _ -> {};
 
     /** Binds {@code listenAddress}. No connection is made or accepted before {@link #start}. */
@@ -229,6 +230,16 @@ public final class Transport implements BulkTransport, Closeable {
         bulkHandler = handler;
     }
 
+    /** Sets the handler of the channels that replicas open. A replica's id exceeds {@link #MAX_SITE_ID}. */
+    public void setReplicaHandler(Handler handler) {
+        replicaHandler = handler;
+    }
+
+    /** As {@link #putPeer}, for a peer that gets only bulk channels. */
+    public void putBulkPeer(int peerId, List<InetSocketAddress> addresses) {
+        peerAddresses.put(peerId, List.copyOf(addresses));
+    }
+
     private PeerSocket dialPeer(int peerId, int channel) throws IOException {
         IOException failure = new IOException("the address of site %d is unknown".formatted(peerId));
         for (InetSocketAddress address : peerAddresses.getOrDefault(peerId, List.of())) {
@@ -324,7 +335,7 @@ public final class Transport implements BulkTransport, Closeable {
 
     private void serveBulkChannel(BulkChannel channel) {
         try (channel) {
-            Handler handler = bulkHandler;
+            Handler handler = channel.getPeerId() > MAX_SITE_ID ? replicaHandler : bulkHandler;
             if (handler != null && !removedPeerIds.contains(channel.getPeerId())) {
                 handler.serveChannel(channel);
             }

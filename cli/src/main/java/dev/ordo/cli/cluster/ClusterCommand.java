@@ -5,6 +5,7 @@ import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,8 +110,16 @@ public final class ClusterCommand {
     }
 
     @Command(description = "Starts or resumes the cluster, and returns when it accepts updates.")
-    void start(@Mixin DirectoryOption option, @Mixin CreationOptions creation)
-            throws IOException, InterruptedException {
+    void start(
+            @Mixin DirectoryOption option,
+            @Mixin CreationOptions creation,
+            @Option(
+                            names = "--replicas",
+                            paramLabel = "COUNT",
+                            defaultValue = "0",
+                            description = "Adds replicas, with ids from 64, until there are this many.")
+                    int replicaCount)
+            throws IOException, InterruptedException, SQLException {
         LocalCluster cluster;
         if (LocalCluster.exists(option.directory)) {
             cluster = option.open();
@@ -120,7 +129,9 @@ public final class ClusterCommand {
             FreePorts.checkPorts(layout);
             cluster = creation.create(option.directory, layout);
         }
+        cluster.getLayout().checkReplicaCount(replicaCount);
         cluster.start();
+        cluster.addReplicas(replicaCount);
         printStatuses(cluster.getStatuses());
         System.out.printf(
                 "%nConnect: PGPASSWORD=$(cat '%s') psql -h 127.0.0.1 -p %d -U ordo ordo%nStatus page: http://127.0.0.1:%d/%n",

@@ -1,5 +1,9 @@
 package dev.ordo.cli.cluster;
 
+import dev.ordo.statemachine.ReplicaTable;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** The ports and delays of a local cluster, stored as {@code cluster.json}. */
 public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix) {
     public static final int DEFAULT_BASE_PORT = 5440;
@@ -40,16 +44,51 @@ public record ClusterLayout(int formatVersion, int basePort, DelayMatrix matrix)
         }
     }
 
+    void checkReplicaCount(int count) {
+        if (count < 0 || count > countMaxReplicas()) {
+            throw new IllegalArgumentException("a local cluster of %d sites has 0 to %d replicas, not %d"
+                    .formatted(countSites(), countMaxReplicas(), count));
+        }
+    }
+
+    /** Returns the ids of the first {@code count} replicas. */
+    List<Integer> listReplicaIds(int count) {
+        checkReplicaCount(count);
+        return IntStream.range(0, count)
+                .mapToObj(index -> ReplicaTable.MIN_REPLICA_ID + index)
+                .toList();
+    }
+
+    int countMaxReplicas() {
+        return MAX_SITE_COUNT - countSites();
+    }
+
+    /** Returns the site that the replica follows. The replicas are spread evenly. */
+    public int getUpstreamId(int replicaId) {
+        return (replicaId - ReplicaTable.MIN_REPLICA_ID) % countSites() + 1;
+    }
+
+    String getName(int site) {
+        return ReplicaTable.isReplicaId(site)
+                ? getName(getUpstreamId(site)) + "-" + site
+                : matrix.names().get(site - 1);
+    }
+
+    /** The ports of the replicas follow those of the sites. */
+    private int getPortOffset(int site) {
+        return ReplicaTable.isReplicaId(site) ? countSites() + 1 + site - ReplicaTable.MIN_REPLICA_ID : site;
+    }
+
     public int getClientPort(int site) {
-        return basePort + site;
+        return basePort + getPortOffset(site);
     }
 
     public int getPeerPort(int site) {
-        return basePort + 20 + site;
+        return basePort + 20 + getPortOffset(site);
     }
 
     public int getAdminPort(int site) {
-        return basePort + 40 + site;
+        return basePort + 40 + getPortOffset(site);
     }
 
     int getEmulatorPort() {

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,9 +28,10 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates, starts, disturbs and stops the cluster in one directory. Sites are numbered from 1. */
+/** Creates, starts, disturbs and stops the cluster in one directory. Sites are numbered from 1, and replicas from 64. */
 public final class LocalCluster {
     public static final String USER = "ordo";
     static final String LAYOUT_FILE = "cluster.json";
@@ -88,14 +90,7 @@ public final class LocalCluster {
         var cluster = new LocalCluster(directory.toRealPath(), layout);
         var sites = new ArrayList<ClusterInitializer.Site>();
         for (int site : cluster.getSiteIds()) {
-            var address = new SiteAddress(
-                    site,
-                    layout.matrix().names().get(site - 1),
-                    HOST,
-                    layout.getClientPort(site),
-                    layout.getPeerPort(site),
-                    layout.getAdminPort(site));
-            sites.add(new ClusterInitializer.Site(address, cluster.getSiteDirectory(site)));
+            sites.add(cluster.describeSite(site));
         }
         Map<String, String> allSettings = getDefaultSettings(layout);
         allSettings.putAll(settings);
@@ -149,8 +144,59 @@ public final class LocalCluster {
         return IntStream.rangeClosed(1, layout.countSites()).boxed().toList();
     }
 
+    public List<Integer> getReplicaIds() {
+        return layout.listReplicaIds(layout.countMaxReplicas()).stream()
+                .filter(id -> Files.exists(directory.resolve("site-" + id)))
+                .toList();
+    }
+
+    /** Returns the ids of the sites, and then those of the replicas. */
+    public List<Integer> getNodeIds() {
+        return Stream.concat(getSiteIds().stream(), getReplicaIds().stream()).toList();
+    }
+
+    private ClusterInitializer.Site describeSite(int site) {
+        return new ClusterInitializer.Site(
+                new SiteAddress(
+                        site,
+                        layout.getName(site),
+                        HOST,
+                        layout.getClientPort(site),
+                        layout.getPeerPort(site),
+                        layout.getAdminPort(site)),
+                directory.resolve("site-" + site));
+    }
+
+    /** Adds replicas to the running cluster until it has {@code count}, and returns when they serve. Each gets its upstream's settings. */
+    public void addReplicas(int count) throws IOException, InterruptedException, SQLException {
+        List<Integer> newIds = new ArrayList<>(layout.listReplicaIds(count));
+        newIds.removeAll(getReplicaIds());
+        for (int replicaId : newIds) {
+            int upstreamId = layout.getUpstreamId(replicaId);
+            try (var connection = getEndpoint(List.of(upstreamId)).connect("ordo cluster");
+                    var statement = connection.prepareStatement(
+                            "SELECT ordo_add_replica(?) WHERE ? NOT IN (SELECT replica_id FROM ordo_replicas)")) {
+                statement.setInt(1, replicaId);
+                statement.setInt(2, replicaId);
+                statement.execute();
+            }
+            SiteConfiguration upstream = SiteConfiguration.load(getConfigurationFile(upstreamId));
+            Map<String, String> settings = new HashMap<>(upstream.getExplicitSettings());
+            settings.remove(Setting.PEER_PROXY.key());
+            settings.put(Setting.REPLICA_UPSTREAM.key(), String.valueOf(upstreamId));
+            ClusterInitializer.initializeJoiningSite(
+                    describeSite(replicaId), upstream, directory.resolve("authority"), settings);
+            startSite(replicaId);
+        }
+        for (int replicaId : newIds) {
+            waitUntilActive(replicaId);
+        }
+    }
+
     public Path getSiteDirectory(int site) {
-        layout.checkSite(site);
+        if (!getReplicaIds().contains(site)) {
+            layout.checkSite(site);
+        }
         return directory.resolve("site-" + site);
     }
 
@@ -182,10 +228,10 @@ public final class LocalCluster {
     /** Starts each process that does not run, and returns when all sites accept updates. */
     public void start() throws IOException, InterruptedException {
         network.start();
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             startSite(site);
         }
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             waitUntilActive(site);
         }
     }
@@ -236,10 +282,10 @@ public final class LocalCluster {
 
     /** Shuts down every process. */
     public void stop() throws IOException, InterruptedException {
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             getProcess(site).requestShutdown();
         }
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             getProcess(site).waitForShutdown();
         }
         network.process.kill();
@@ -247,10 +293,10 @@ public final class LocalCluster {
 
     /** Ends every process with SIGKILL. */
     public void kill() throws IOException, InterruptedException {
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             getProcess(site).find().ifPresent(ProcessHandle::destroyForcibly);
         }
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             killSite(site);
         }
         network.process.kill();
@@ -261,7 +307,7 @@ public final class LocalCluster {
         JsonNode report = process.isPresent() ? fetchReport(site) : JsonFiles.JSON.missingNode();
         return new SiteStatus(
                 site,
-                layout.matrix().names().get(site - 1),
+                layout.getName(site),
                 process.map(ProcessHandle::pid).orElse(null),
                 layout.getClientPort(site),
                 report.path("state").asText(process.isPresent() ? SiteStatus.UNRESPONSIVE : SiteStatus.DOWN),
@@ -272,7 +318,7 @@ public final class LocalCluster {
 
     public List<SiteStatus> getStatuses() throws IOException {
         var statuses = new ArrayList<SiteStatus>();
-        for (int site : getSiteIds()) {
+        for (int site : getNodeIds()) {
             statuses.add(getStatus(site));
         }
         return statuses;

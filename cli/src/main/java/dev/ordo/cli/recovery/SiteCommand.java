@@ -26,7 +26,10 @@ public final class SiteCommand {
     CommandSpec specification;
 
     static final class NewSiteOptions {
-        @Parameters(index = "0", paramLabel = "ID", description = "The site's id, from 1 to 63.")
+        @Parameters(
+                index = "0",
+                paramLabel = "ID",
+                description = "The id: 1 to 63 for a site, 64 to 254 for a replica.")
         int siteId;
 
         @Parameters(

@@ -1,18 +1,22 @@
 package dev.ordo.coordinator.consistency;
 
-import dev.ordo.broadcast.Configuration;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.statemachine.AttachmentTable;
 import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client reads at a site only after its attach message is applied there, which covers all earlier commits. A later
  * commit is acknowledged only when each other site of the client has reported that it applied it, or when every lease
- * that the site got before the commit has expired. Methods run on the scheduler unless they say otherwise.
+ * that the site got before the commit has expired. A replica counts as a site here.
+ * Methods run on the scheduler unless they say otherwise.
  */
 public final class Attachments {
     /** A client is detached after one to two such periods without a transaction at this site. */
@@ -64,8 +69,11 @@ public final class Attachments {
 
     /** The replicated attachments of one client. */
     private static final class AttachedSites {
-        /** A bit for each site. */
-        volatile long sites;
+        /** Immutable. */
+        volatile Set<Integer> sites = Set.of();
+
+        /** The same without this site. */
+        volatile Set<Integer> otherSites = Set.of();
 
         /** The seqno of its attach at this site. */
         long localAttachSeqno;
@@ -113,7 +121,7 @@ public final class Attachments {
     private final List<PeerLease> leasesBySite = new ArrayList<>();
 
     /** By site: the number of clients that are attached both there and here. */
-    private final int[] sharedClientCountBySite = new int[Configuration.MAX_SITE_ID + 1];
+    private final int[] sharedClientCountBySite = new int[ReplicaTable.MAX_REPLICA_ID + 1];
 
     /** By site, in seqno order. */
     private final List<ArrayDeque<Waiter>> waitersBySite = new ArrayList<>();
@@ -134,7 +142,7 @@ public final class Attachments {
         this.counters = counters;
         long nowNanos = scheduler.getNanoTime();
         nextIdleCheckNanos = nowNanos + IDLE_PERIOD_NANOS;
-        for (int id = 0; id <= Configuration.MAX_SITE_ID; id++) {
+        for (int id = 0; id <= ReplicaTable.MAX_REPLICA_ID; id++) {
             waitersBySite.add(new ArrayDeque<>());
             leasesBySite.add(new PeerLease(nowNanos));
         }
@@ -171,7 +179,7 @@ public final class Attachments {
 
     public void handleAttach(String identity, int originSiteId, long seqno) {
         AttachedSites attached = attachedSitesByClient.computeIfAbsent(identity, _ -> new AttachedSites());
-        setSites(attached, attached.sites | 1L << originSiteId);
+        setSites(attached, Sets.union(attached.sites, Set.of(originSiteId)));
         if (originSiteId == siteId) {
             attached.localAttachSeqno = seqno;
         }
@@ -180,17 +188,38 @@ public final class Attachments {
     public void handleDetach(String identity, int originSiteId) {
         AttachedSites attached = attachedSitesByClient.get(identity);
         if (attached != null) {
-            setSites(attached, attached.sites & ~(1L << originSiteId));
-            if (attached.sites == 0) {
+            setSites(attached, Sets.difference(attached.sites, Set.of(originSiteId)));
+            if (attached.sites.isEmpty()) {
                 attachedSitesByClient.remove(identity);
             }
         }
     }
 
+    /** Notes that a replica's run ended at seqno. It reads again only on a later lease, and after new attaches. */
+    public void handleRunEnd(int replicaId, long seqno) {
+        detachAllAt(replicaId);
+        progress.recordAppliedSeqno(replicaId, seqno);
+        if (replicaId == siteId) {
+            for (LocalClient client : localClients.values()) {
+                client.isRetired = true;
+                localClients.remove(client.identity, client);
+            }
+        }
+    }
+
+    private void detachAllAt(int originSiteId) {
+        List.copyOf(attachedSitesByClient.keySet()).forEach(identity -> handleDetach(identity, originSiteId));
+    }
+
+    /** Returns a time after which none of the peer's leases that were applied so far is valid. */
+    long getLeaseEndNanos(int peerSiteId) {
+        return leasesBySite.get(peerSiteId).getEndNanos();
+    }
+
     /** Notes a lease message. It also shows its origin's progress, for the case that no direct link carries reports. */
     public void handleLease(int originSiteId, Message.Lease lease, long nowNanos) {
         if (lease.isStarting()) {
-            List.copyOf(attachedSitesByClient.keySet()).forEach(identity -> handleDetach(identity, originSiteId));
+            detachAllAt(originSiteId);
         }
         leasesBySite.get(originSiteId).handleRenewal(lease, nowNanos);
         progress.recordAppliedSeqno(originSiteId, lease.digestSeqno());
@@ -202,16 +231,14 @@ public final class Attachments {
      * client, or with false if that is still uncertain at deadlineNanos.
      */
     public void awaitVisibility(LocalClient client, long seqno, long deadlineNanos, Consumer<Boolean> listener) {
-        AttachedSites attached = attachedSitesByClient.get(client.identity);
-        long otherSites = attached == null ? 0 : attached.sites & ~(1L << siteId);
-        if (otherSites == 0) {
+        Set<Integer> otherSites = getOtherSites(client);
+        if (otherSites.isEmpty()) {
             listener.accept(true);
             return;
         }
-        VisibilityWait wait = new VisibilityWait(Long.bitCount(otherSites), listener);
+        VisibilityWait wait = new VisibilityWait(otherSites.size(), listener);
         boolean mayPassDeadline = false;
-        for (long rest = otherSites; rest != 0; rest &= rest - 1) {
-            int peerSiteId = Long.numberOfTrailingZeros(rest);
+        for (int peerSiteId : otherSites) {
             long leaseEndNanos = leasesBySite.get(peerSiteId).getEndNanos();
             mayPassDeadline |= leaseEndNanos - deadlineNanos > 0;
             waitersBySite.get(peerSiteId).add(new Waiter(seqno, leaseEndNanos, wait::releaseSite));
@@ -224,14 +251,19 @@ public final class Attachments {
 
     /** Returns whether the client's commits wait for another site. Thread-safe. */
     public boolean isAttachedElsewhere(LocalClient client) {
-        AttachedSites attached = attachedSitesByClient.get(client.identity);
-        return attached != null && (attached.sites & ~(1L << siteId)) != 0;
+        return !getOtherSites(client).isEmpty();
     }
 
-    /** Reports this site's progress at once to those of originSites, a bit set, whose commits may wait for this site. */
-    public void reportProgress(long originSites) {
-        for (long rest = originSites; rest != 0; rest &= rest - 1) {
-            int peerSiteId = Long.numberOfTrailingZeros(rest);
+    private Set<Integer> getOtherSites(LocalClient client) {
+        AttachedSites attached = attachedSitesByClient.get(client.identity);
+        return attached == null ? Set.of() : attached.otherSites;
+    }
+
+    /** Reports this site's progress at once to those of originSites whose commits may wait for this site. */
+    public void reportProgress(BitSet originSites) {
+        for (int peerSiteId = originSites.nextSetBit(0);
+                peerSiteId >= 0;
+                peerSiteId = originSites.nextSetBit(peerSiteId + 1)) {
             if (peerSiteId != siteId && sharedClientCountBySite[peerSiteId] > 0) {
                 progress.sendReport(peerSiteId);
             }
@@ -239,7 +271,7 @@ public final class Attachments {
     }
 
     public void tick(long nowNanos) {
-        for (int peerSiteId = 1; peerSiteId <= Configuration.MAX_SITE_ID; peerSiteId++) {
+        for (int peerSiteId = 1; peerSiteId <= ReplicaTable.MAX_REPLICA_ID; peerSiteId++) {
             releaseWaiters(peerSiteId, nowNanos);
         }
         if (nowNanos - nextIdleCheckNanos >= 0) {
@@ -266,7 +298,7 @@ public final class Attachments {
         // This also covers detach messages that were lost. If the client attaches
         // again meanwhile, its row gets a new seqno and the detach has no effect.
         attachedSitesByClient.forEach((identity, attached) -> {
-            if ((attached.sites & 1L << siteId) != 0 && !localClients.containsKey(identity)) {
+            if (attached.sites.contains(siteId) && !localClients.containsKey(identity)) {
                 submitter.send(new Message.Detach(identity, attached.localAttachSeqno));
             }
         });
@@ -283,15 +315,17 @@ public final class Attachments {
         }
     }
 
-    private void setSites(AttachedSites attached, long sites) {
+    private void setSites(AttachedSites attached, Set<Integer> sites) {
         addToSharedCounts(attached.sites, -1);
-        attached.sites = sites;
-        addToSharedCounts(sites, 1);
+        attached.sites = Set.copyOf(sites);
+        // Sorted, so that a simulation is reproducible.
+        attached.otherSites = ImmutableSortedSet.copyOf(Sets.difference(attached.sites, Set.of(siteId)));
+        addToSharedCounts(attached.sites, 1);
     }
 
-    private void addToSharedCounts(long sites, int delta) {
-        for (long rest = (sites & 1L << siteId) == 0 ? 0 : sites; rest != 0; rest &= rest - 1) {
-            sharedClientCountBySite[Long.numberOfTrailingZeros(rest)] += delta;
+    private void addToSharedCounts(Set<Integer> sites, int delta) {
+        if (sites.contains(siteId)) {
+            sites.forEach(id -> sharedClientCountBySite[id] += delta);
         }
     }
 }

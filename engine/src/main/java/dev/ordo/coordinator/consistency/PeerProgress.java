@@ -1,10 +1,10 @@
 package dev.ordo.coordinator.consistency;
 
-import dev.ordo.broadcast.Configuration;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -26,14 +26,14 @@ public final class PeerProgress {
     private final int siteId;
     private final Store store;
     private final Cluster cluster;
-    private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(Configuration.MAX_SITE_ID + 1);
-    private final long[] delayNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
-    private final long[] reportNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(ReplicaTable.MAX_REPLICA_ID + 1);
+    private final long[] delayNanosBySite = new long[ReplicaTable.MAX_REPLICA_ID + 1];
+    private final long[] reportNanosBySite = new long[ReplicaTable.MAX_REPLICA_ID + 1];
     /** By site: the seqno in its last report, which is lower than its highest after a restart. */
-    private final long[] reportedSeqnoBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private final long[] reportedSeqnoBySite = new long[ReplicaTable.MAX_REPLICA_ID + 1];
 
     /** By site: when that seqno last changed. */
-    private final long[] advanceNanosBySite = new long[Configuration.MAX_SITE_ID + 1];
+    private final long[] advanceNanosBySite = new long[ReplicaTable.MAX_REPLICA_ID + 1];
 
     /** This site's applied seqno at each of its last reports, oldest first. */
     private final ArrayDeque<Long> reportedSeqnos = new ArrayDeque<>();
@@ -113,7 +113,8 @@ public final class PeerProgress {
     }
 
     public void tick(long nowNanos) {
-        if (nowNanos - nextReportNanos >= 0) {
+        // A replica sends no periodic reports: its delay must not slow the sites.
+        if (nowNanos - nextReportNanos >= 0 && !ReplicaTable.isReplicaId(siteId)) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             reportedSeqnos.add(store.getPublishedSeqno());
             if (reportedSeqnos.size() > MAX_REPORT_AGE_NANOS / REPORT_INTERVAL_NANOS) {

@@ -99,13 +99,16 @@ public final class ClusterInitializer {
     }
 
     /**
-     * Writes the files of a site that joins the cluster of {@code member}, or replaces a site's machine. Its data
+     * Writes the files of a site or replica that joins the cluster of {@code member}, or replaces a site's machine. Its data
      * directory is empty, so it copies the rows from the other sites.
      */
     public static SiteConfiguration initializeJoiningSite(
             Site site, SiteConfiguration member, Path authorityDirectory, Map<String, String> settings)
             throws IOException {
         List<SiteAddress> addresses = new ArrayList<>(member.getSites());
+        if (member.getLocalSite().isReplica()) {
+            addresses.add(member.getLocalSite());
+        }
         addresses.removeIf(address -> address.id() == site.address().id());
         addresses.add(site.address());
         return writeSite(

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Ordering;
+import dev.ordo.statemachine.ReplicaTable;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -92,6 +93,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "2GB",
             "The applied log that is kept for other sites. A site that is further behind copies all rows.",
             text -> parseSize(text, 1L << 20));
+    public static final Setting<Integer> REPLICA_UPSTREAM = define(
+            "replica.upstream",
+            "1",
+            "At a replica: the id of the nearby site, or replica with a lower id, that it follows whenever that works.",
+            text -> parseInteger(text, 1, ReplicaTable.MAX_REPLICA_ID));
     public static final Setting<Long> TRANSFER_RATE = define(
             "transfer.rate",
             "200MB",

@@ -2,16 +2,18 @@ package dev.ordo.server.config;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.statemachine.ReplicaTable;
 import java.util.List;
 import java.util.Set;
 
-/** The name and the network address of one site. */
+/** The name and the network address of one site or replica. */
 public record SiteAddress(int id, String name, String host, int clientPort, int peerPort, int adminPort) {
-    public static final int MAX_SITE_ID = 63;
 
     public SiteAddress {
-        if (id < 1 || id > MAX_SITE_ID) {
-            throw new ConfigurationException("site id %d is not between 1 and %d".formatted(id, MAX_SITE_ID));
+        if (id < 1 || id > ReplicaTable.MAX_REPLICA_ID) {
+            throw new ConfigurationException("id %d is neither a site's (1 to %d) nor a replica's (up to %d)"
+                    .formatted(id, Configuration.MAX_SITE_ID, ReplicaTable.MAX_REPLICA_ID));
         }
         if (!name.matches("[\\p{L}\\p{N}_.-]{1,63}")) {
             throw new ConfigurationException(
@@ -47,6 +49,10 @@ public record SiteAddress(int id, String name, String host, int clientPort, int 
         } catch (NumberFormatException exception) {
             throw new ConfigurationException("site %d: a port in '%s' is not a number".formatted(id, text), exception);
         }
+    }
+
+    public boolean isReplica() {
+        return ReplicaTable.isReplicaId(id);
     }
 
     /** Returns the text that {@link #parse} reads. */

@@ -1,6 +1,7 @@
 package dev.ordo.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.transport.PeerSecurity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -14,9 +15,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The validated content of a site's {@code ordo.conf}: lines of {@code key = value}, and comments that start with
@@ -35,7 +38,7 @@ public final class SiteConfiguration {
     private final Path file;
     private final Map<String, String> values;
     private final UUID clusterId;
-    private final List<SiteAddress> sites;
+    private final List<SiteAddress> sitesAndReplicas;
     private final SiteAddress localSite;
 
     private SiteConfiguration(Path file, Map<String, String> values) {
@@ -55,18 +58,25 @@ public final class SiteConfiguration {
             }
         });
         addresses.sort(Comparator.comparingInt(SiteAddress::id));
-        sites = List.copyOf(addresses);
-        checkDistinctAddresses(sites);
+        sitesAndReplicas = List.copyOf(addresses);
+        checkDistinctAddresses(addresses);
         clusterId = parseValue(CLUSTER_ID_KEY, getRequiredText(CLUSTER_ID_KEY), SiteConfiguration::parseClusterId);
         int siteId = parseValue(
                 SITE_ID_KEY,
                 getRequiredText(SITE_ID_KEY),
-                text -> Setting.parseInteger(text, 1, SiteAddress.MAX_SITE_ID));
-        localSite = sites.stream()
+                text -> Setting.parseInteger(text, 1, ReplicaTable.MAX_REPLICA_ID));
+        localSite = addresses.stream()
                 .filter(site -> site.id() == siteId)
                 .findAny()
                 .orElseThrow(() -> new ConfigurationException(
                         "site.id is %d, but the key 'site.%d' is missing".formatted(siteId, siteId)));
+        int upstreamId = get(Setting.REPLICA_UPSTREAM);
+        if (localSite.isReplica()
+                && (upstreamId >= siteId || findAddress(upstreamId).isEmpty())) {
+            throw new ConfigurationException(
+                    "replica.upstream is %d, but it must be below site.id and have a key 'site.%d'"
+                            .formatted(upstreamId, upstreamId));
+        }
     }
 
     /**
@@ -181,6 +191,14 @@ public final class SiteConfiguration {
         return parseValue(setting.key(), values.getOrDefault(setting.key(), setting.defaultText()), setting.parser());
     }
 
+    /** Returns the keys and values of the settings that the file sets. */
+    public Map<String, String> getExplicitSettings() {
+        return Setting.getAll().stream()
+                .map(Setting::key)
+                .filter(values::containsKey)
+                .collect(Collectors.toMap(key -> key, values::get));
+    }
+
     public Path getFile() {
         return file;
     }
@@ -197,9 +215,14 @@ public final class SiteConfiguration {
         return localSite;
     }
 
-    /** Returns the addresses of all sites, this one included, by ascending id. */
+    /** Returns the addresses of all sites, without replicas, by ascending id. */
     public List<SiteAddress> getSites() {
-        return sites;
+        return sitesAndReplicas.stream().filter(address -> !address.isReplica()).toList();
+    }
+
+    /** Returns the address of the site or replica with this id. */
+    public Optional<SiteAddress> findAddress(int id) {
+        return sitesAndReplicas.stream().filter(address -> address.id() == id).findAny();
     }
 
     public Path getDataDirectory() {

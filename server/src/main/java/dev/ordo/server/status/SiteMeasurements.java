@@ -5,10 +5,11 @@ import dev.ordo.pgwire.PgServerStatistics;
 import dev.ordo.storage.StoreStatistics;
 import dev.ordo.transaction.EngineStatistics;
 import dev.ordo.transport.TransportCounters;
+import org.jspecify.annotations.Nullable;
 
-/** The counters and gauges of a site's components at one moment. */
+/** The counters and gauges of a site's components at one moment. A replica has no broadcast. */
 public record SiteMeasurements(
-        BroadcastStatus broadcast,
+        @Nullable BroadcastStatus broadcast,
         EngineStatistics engine,
         PgServerStatistics clients,
         StoreStatistics store,

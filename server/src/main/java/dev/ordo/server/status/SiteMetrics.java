@@ -1,5 +1,6 @@
 package dev.ordo.server.status;
 
+import dev.ordo.broadcast.BroadcastStatus;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -8,6 +9,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.function.DoubleConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -80,18 +82,16 @@ public final class SiteMetrics {
                 "ordo_site_round_trip_seconds", "The round trip to a site", site -> site.roundTripMillis() / 1e3);
         addGauge("ordo_ready", "1 if this site is active", _ -> status.get().state() == SiteState.ACTIVE ? 1 : 0);
         addGauge(
-                "ordo_is_sequencer",
-                "1 at the sequencer",
-                site -> site.broadcast().isSequencer() ? 1 : 0);
-        addGauge("ordo_view", "The view number", site -> site.broadcast().view());
+                "ordo_is_sequencer", "1 at the sequencer", fromBroadcast(broadcast -> broadcast.isSequencer() ? 1 : 0));
+        addGauge("ordo_view", "The view number", fromBroadcast(broadcast -> broadcast.view()));
         addGauge(
                 "ordo_durable_seqno",
                 "The last entry that is durable in this site's log",
-                site -> site.broadcast().durableSeqno());
+                fromBroadcast(broadcast -> broadcast.durableSeqno()));
         addGauge(
                 "ordo_stable_seqno",
                 "The last entry known to be stable",
-                site -> site.broadcast().stableSeqno());
+                fromBroadcast(broadcast -> broadcast.stableSeqno()));
         addGauge(
                 "ordo_applied_seqno",
                 "The last applied entry",
@@ -99,27 +99,27 @@ public final class SiteMetrics {
         addCounter(
                 "ordo_view_changes",
                 "View changes",
-                site -> site.broadcast().counters().viewChangeCount());
+                fromBroadcast(broadcast -> broadcast.counters().viewChangeCount()));
         addCounter(
                 "ordo_repaired_entries",
                 "Entries received from another site's log",
-                site -> site.broadcast().counters().repairedEntryCount());
+                fromBroadcast(broadcast -> broadcast.counters().repairedEntryCount()));
         addCounter(
                 "ordo_requested_payloads",
                 "Payloads requested because their seqno arrived first",
-                site -> site.broadcast().counters().requestedPayloadCount());
+                fromBroadcast(broadcast -> broadcast.counters().requestedPayloadCount()));
         addCounter(
                 "ordo_resubmitted_payloads",
                 "Payloads that this site submitted again, after a view change or a timeout",
-                site -> site.broadcast().counters().resubmittedPayloadCount());
+                fromBroadcast(broadcast -> broadcast.counters().resubmittedPayloadCount()));
         addCounter(
                 "ordo_forwarded_frames",
                 "Frames that this site relayed between two sites without a working link",
-                site -> site.broadcast().counters().forwardedFrameCount());
+                fromBroadcast(broadcast -> broadcast.counters().forwardedFrameCount()));
         addCounter(
                 "ordo_timestamp_ordered_entries",
                 "Entries that this site ordered by their timestamps, without the sequencer",
-                site -> site.broadcast().counters().mergedEntryCount());
+                fromBroadcast(broadcast -> broadcast.counters().mergedEntryCount()));
     }
 
     private void registerTransactionMetrics() {
@@ -281,12 +281,19 @@ public final class SiteMetrics {
 
     private void exportValue(Extractor value, DoubleConsumer target) {
         SiteMeasurements measurements = sample;
-        if (measurements != null) {
-            target.accept(value.extractValue(measurements).doubleValue());
+        Number number = measurements == null ? null : value.extractValue(measurements);
+        if (number != null) {
+            target.accept(number.doubleValue());
         }
     }
 
+    private static Extractor fromBroadcast(Function<BroadcastStatus, Number> value) {
+        return site -> site.broadcast() == null ? null : value.apply(site.broadcast());
+    }
+
     private interface Extractor {
+        /** Returns null if the metric does not apply. */
+        @Nullable
         Number extractValue(SiteMeasurements measurements);
     }
 }

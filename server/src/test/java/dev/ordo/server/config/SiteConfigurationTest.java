@@ -53,7 +53,7 @@ class SiteConfigurationTest {
             site.3 = east, 10.0.0.3 | site 3: expected 'name, host,
             site.3 = east, 10.0.0.1, 1, 2, 5432 | another site has the address 10.0.0.1:5432
             site.3 = north, 10.0.0.3, 1, 2, 3 | another site has the name north
-            site.64 = east, 10.0.0.3, 1, 2, 3 | site id 64 is not between 1 and 63
+            site.255 = east, 10.0.0.3, 1, 2, 3 | id 255 is neither a site
             """)
     void namesWrongKeyOrValue(String line, String expectedMessage) {
         assertThatThrownBy(() -> SiteConfiguration.parse(FILE, CONTENT + line))

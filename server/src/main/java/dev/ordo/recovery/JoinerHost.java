@@ -1,0 +1,20 @@
+package dev.ordo.recovery;
+
+import dev.ordo.broadcast.OrderState;
+import java.util.Optional;
+
+/** The site or replica for which a {@link Joiner} copies a checkpoint. The joiner's thread calls it. */
+interface JoinerHost {
+    /** Waits until {@link #selectDonor} can make a good choice. */
+    default void awaitDonors() throws InterruptedException {}
+
+    Optional<Integer> selectDonor();
+
+    void recordFailure(int donorId);
+
+    /** Announces the checkpoint whose copy begins. */
+    default void beginStateTransfer(OrderState checkpoint) {}
+
+    /** See {@link RecoveryHost#requestRestart}. */
+    void requestRestart(String reason);
+}

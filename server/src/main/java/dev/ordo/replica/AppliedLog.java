@@ -1,0 +1,81 @@
+package dev.ordo.replica;
+
+import dev.ordo.broadcast.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** The entries that this site or replica has published: the latest in memory, older ones on disk. It takes no lock. */
+public final class AppliedLog {
+    /** The entries on disk. */
+    public interface DiskLog {
+        /** Returns the entries from firstSeqno through lastSeqno, or a prefix of them, or none if they are not retained. */
+        List<Entry> readEntries(long firstSeqno, long lastSeqno, int maxBytes);
+    }
+
+    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final long SITE_MEMORY_BYTES = 4 << 20;
+
+    private final ConcurrentSkipListMap<Long, Entry> recentEntries = new ConcurrentSkipListMap<>();
+    private final DiskLog diskLog;
+    private final long maxMemoryBytes;
+    private long memoryBytes;
+    private volatile long lastSeqno;
+    private volatile boolean isCaching;
+
+    private AppliedLog(long lastSeqno, DiskLog diskLog, long maxMemoryBytes, boolean isCaching) {
+        this.lastSeqno = lastSeqno;
+        this.diskLog = diskLog;
+        this.maxMemoryBytes = maxMemoryBytes;
+        this.isCaching = isCaching;
+    }
+
+    /** Returns a site's log, which keeps nothing in memory before its first read. */
+    public static AppliedLog createOnDisk(long lastSeqno, DiskLog diskLog) {
+        return new AppliedLog(lastSeqno, diskLog, SITE_MEMORY_BYTES, false);
+    }
+
+    /** Returns a replica's log. */
+    public static AppliedLog createInMemory(long lastSeqno, long maxBytes) {
+        return new AppliedLog(lastSeqno, (_, _, _) -> List.of(), maxBytes, true);
+    }
+
+    /** Appends published entries. Apply thread only. */
+    public void appendEntries(List<Entry> entries) {
+        if (isCaching) {
+            for (Entry entry : entries) {
+                recentEntries.put(entry.seqno(), entry);
+                memoryBytes += entry.estimateBytes();
+            }
+            while (memoryBytes > maxMemoryBytes) {
+                memoryBytes -= recentEntries.pollFirstEntry().getValue().estimateBytes();
+            }
+        }
+        lastSeqno = entries.getLast().seqno();
+    }
+
+    /** Returns the next entries from firstSeqno on: none if it is not published yet, and null if it is not retained. */
+    @Nullable
+    List<Entry> readEntries(long firstSeqno) {
+        long endSeqno = lastSeqno;
+        if (firstSeqno > endSeqno) {
+            isCaching = true;
+            return List.of();
+        }
+        List<Entry> entries = new ArrayList<>();
+        int byteCount = 0;
+        for (Entry entry : recentEntries.tailMap(firstSeqno).values()) {
+            if (entry.seqno() != firstSeqno + entries.size() || byteCount >= MAX_READ_BYTES) {
+                break;
+            }
+            entries.add(entry);
+            byteCount += entry.estimateBytes();
+        }
+        if (entries.isEmpty()) {
+            isCaching = true;
+            entries = diskLog.readEntries(firstSeqno, endSeqno, MAX_READ_BYTES);
+        }
+        return entries.isEmpty() ? null : entries;
+    }
+}

@@ -1,0 +1,38 @@
+package dev.ordo.replica;
+
+import dev.ordo.broadcast.Entry;
+import dev.ordo.coordinator.Cluster;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica and its upstream exchange. */
+sealed interface FeedMessage {
+    /** A replica's first message, which hands the channel over to the state transfer. */
+    record StartTransfer() implements FeedMessage {}
+
+    /** A replica's first message, which asks for the order from firstSeqno on. {@link Sites} accepts it. */
+    record Subscribe(long firstSeqno) implements FeedMessage {}
+
+    /**
+     * The upstream's last message.
+     *
+     * @param lacksEntries whether the cause is that it does not retain the next entry
+     */
+    record Refusal(boolean lacksEntries, String reason) implements FeedMessage {}
+
+    /** The sites and {@link Cluster#findDiskShortage}, as the site at the top of the chain sees them. */
+    record Sites(List<Cluster.Site> sites, @Nullable String diskShortage) implements FeedMessage {}
+
+    /**
+     * The next applied entries, or none as a heartbeat.
+     *
+     * @param isCurrent whether the upstream holds a lease and reaches a majority
+     */
+    record Entries(boolean isCurrent, List<Entry> entries) implements FeedMessage {}
+
+    /** A payload for the order, with its {@link dev.ordo.statemachine.ReplicaHeader}. */
+    record Submit(byte[] payload) implements FeedMessage {}
+
+    /** A message of {@link Cluster#sendToPeer} from or to a replica. */
+    record Report(int sourceId, int destinationId, byte[] message) implements FeedMessage {}
+}

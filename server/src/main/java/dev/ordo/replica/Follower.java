@@ -1,0 +1,234 @@
+package dev.ordo.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Payload;
+import dev.ordo.statemachine.ReplicaHeader;
+import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.storage.Store;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives the order for a replica. Each possible upstream has a thread, which connects whenever the replica needs that
+ * upstream. After a failure all do so at once, so the nearest working site wins.
+ */
+public final class Follower implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Follower.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final int FAILURE_TIMEOUTS_PER_CONNECTION_TIMEOUT = 8;
+    private static final long MAX_UNAPPLIED_BYTES = 2 << 20;
+
+    /** Is told why the follower has stopped for good. */
+    public interface Listener {
+        /** No reachable site retains the next entry. */
+        void handleMissingEntries(String reason);
+
+        /** The replica has applied entries that the sites' order does not hold. */
+        void handleForkedOrder(String reason);
+    }
+
+    private final int replicaId;
+    private final Upstreams upstreams;
+    private final UpstreamLink link;
+    private final ReportRouter router;
+    private final Store store;
+    private final Consumer<List<Entry>> pipeline;
+    private final Listener listener;
+    private final Duration connectionTimeout;
+    private final ThreadFactory threadFactory;
+
+    // Guarded by this object.
+    private final Map<Integer, Thread> threadsByCandidate = new HashMap<>();
+    private final Deque<Entry> unappliedEntries = new ArrayDeque<>();
+    private long unappliedBytes;
+    private long lastView;
+
+    /** When a site first lacked the next entry; null if an upstream has accepted the replica since. */
+    private @Nullable Long missingSinceNanos;
+
+    private volatile long lastSeqno;
+    private volatile boolean isClosed;
+
+    /**
+     * Creates a follower that continues after state.
+     *
+     * @param pipeline gets the next entries, from one thread at a time. It is polled with none while it is behind
+     */
+    public Follower(
+            int replicaId,
+            OrderState state,
+            Upstreams upstreams,
+            UpstreamLink link,
+            ReportRouter router,
+            Store store,
+            Consumer<List<Entry>> pipeline,
+            Listener listener,
+            Duration failureTimeout,
+            ThreadFactory threadFactory) {
+        this.replicaId = replicaId;
+        this.lastSeqno = state.getSeqno();
+        this.lastView = state.getView();
+        this.upstreams = upstreams;
+        this.link = link;
+        this.router = router;
+        this.store = store;
+        this.pipeline = pipeline;
+        this.listener = listener;
+        this.connectionTimeout = failureTimeout.multipliedBy(FAILURE_TIMEOUTS_PER_CONNECTION_TIMEOUT);
+        this.threadFactory = threadFactory;
+    }
+
+    /** Starts the thread of each candidate that has none. */
+    public synchronized void startThreads() {
+        for (int candidateId : upstreams.getCandidateIds()) {
+            if (!threadsByCandidate.containsKey(candidateId)) {
+                Thread thread = threadFactory.newThread(() -> runCandidate(candidateId));
+                threadsByCandidate.put(candidateId, thread);
+                thread.start();
+            }
+        }
+    }
+
+    private void runCandidate(int candidateId) {
+        String lastFailure = "";
+        while (!isClosed) {
+            if (link.needsCandidate(candidateId)) {
+                try (FeedChannel channel =
+                        upstreams.openFeed(candidateId, new FeedMessage.Subscribe(lastSeqno + 1), connectionTimeout)) {
+                    lastFailure = "";
+                    followUpstream(channel);
+                } catch (IOException exception) {
+                    if (!isClosed
+                            && link.needsCandidate(candidateId)
+                            && !exception.toString().equals(lastFailure)) {
+                        lastFailure = exception.toString();
+                        LOGGER.warn("Cannot follow upstream {}: {}", candidateId, exception.getMessage());
+                    }
+                    if (exception instanceof Upstreams.RefusedException refusal
+                            && refusal.lacksEntries
+                            && !ReplicaTable.isReplicaId(candidateId)) {
+                        handleMissingEntry();
+                    }
+                    Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+                } catch (RejectedExecutionException exception) {
+                    if (!isClosed) { // Otherwise the transport has stopped during the attempt.
+                        throw exception;
+                    }
+                }
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    private void followUpstream(FeedChannel channel) throws IOException {
+        if (!link.offerChannel(channel)) {
+            return;
+        }
+        LOGGER.info("Following upstream {} from seqno={}", channel.getPeerId(), lastSeqno + 1);
+        synchronized (this) {
+            missingSinceNanos = null;
+        }
+        try {
+            while (!isClosed && link.isUpstream(channel)) {
+                switch (channel.receive(connectionTimeout)) {
+                    case FeedMessage.Entries entries -> receiveEntries(entries);
+                    case FeedMessage.Report report -> router.routeReport(report, false);
+                    case FeedMessage other -> upstreams.handleControlMessage(other);
+                }
+            }
+        } finally {
+            link.removeChannel(channel);
+        }
+    }
+
+    /** Waits while the pipeline is full. That time does not count as the upstream's silence. */
+    private void receiveEntries(FeedMessage.Entries message) {
+        for (List<Entry> entries = message.entries(); !isClosed; entries = List.of()) {
+            if (message.isCurrent()) {
+                link.markHealthy();
+            }
+            if (deliverEntries(entries) < MAX_UNAPPLIED_BYTES) {
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        }
+    }
+
+    /** Delivers those of entries that no earlier upstream has sent, and returns the size of the unapplied entries. */
+    private synchronized long deliverEntries(List<Entry> entries) {
+        if (isClosed) {
+            return 0;
+        }
+        List<Entry> newEntries = new ArrayList<>();
+        for (Entry entry : entries) {
+            if (entry.seqno() <= lastSeqno) {
+                continue;
+            }
+            if (entry.getPreviousView() != lastView) {
+                isClosed = true;
+                listener.handleForkedOrder("at seqno=%d this replica has view=%d, but the sites have view=%d"
+                        .formatted(lastSeqno, lastView, entry.getPreviousView()));
+                return 0;
+            }
+            recordEntry(entry);
+            newEntries.add(entry);
+        }
+        pipeline.accept(newEntries);
+        long publishedSeqno = store.getPublishedSeqno();
+        while (!unappliedEntries.isEmpty() && unappliedEntries.element().seqno() <= publishedSeqno) {
+            unappliedBytes -= unappliedEntries.remove().estimateBytes();
+        }
+        return unappliedBytes;
+    }
+
+    private void recordEntry(Entry entry) {
+        lastSeqno = entry.seqno();
+        lastView = entry.view();
+        unappliedEntries.add(entry);
+        unappliedBytes += entry.estimateBytes();
+        if (entry.body() instanceof Configuration members) {
+            upstreams.updateMembers(members);
+            startThreads();
+        } else if (entry.body() instanceof Payload payload) {
+            ReplicaHeader header = ReplicaHeader.findIn(payload.data());
+            if (header != null && header.replicaId() == replicaId) {
+                link.confirmPayload(payload.data());
+            }
+        }
+    }
+
+    /** Gives up once every other site has had the time to answer. */
+    private synchronized void handleMissingEntry() {
+        if (isClosed || link.getUpstreamId() != 0) {
+            return;
+        }
+        if (missingSinceNanos == null) {
+            missingSinceNanos = System.nanoTime();
+        } else if (System.nanoTime() - missingSinceNanos > connectionTimeout.toNanos()) {
+            isClosed = true;
+            listener.handleMissingEntries("no reachable site retains seqno=" + (lastSeqno + 1));
+        }
+    }
+
+    /** Returns once nothing more is delivered. The threads end after their current attempt. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.ordo.replica;
+
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.statemachine.ReplicaHeader;
+import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as a replica's engine sees it: everything goes through the upstream. */
+public final class ReplicaCluster implements Cluster {
+    private final int replicaId;
+    private final long runId = new SecureRandom().nextLong();
+    private final Store store;
+    private final UpstreamLink link;
+    private final ReportRouter router;
+    private final BooleanSupplier holdsLease;
+    private final LongConsumer divergenceHandler;
+
+    public ReplicaCluster(
+            int replicaId,
+            Store store,
+            UpstreamLink link,
+            ReportRouter router,
+            BooleanSupplier holdsLease,
+            LongConsumer divergenceHandler) {
+        this.replicaId = replicaId;
+        this.store = store;
+        this.link = link;
+        this.router = router;
+        this.holdsLease = holdsLease;
+        this.divergenceHandler = divergenceHandler;
+    }
+
+    /** Returns whether the order admits another run with this replica's id, and so ignores this one. */
+    public boolean isOtherRunAdmitted() {
+        try (Snapshot snapshot = store.acquireSnapshot()) {
+            ReplicaTable.Row row = ReplicaTable.readRow(snapshot, replicaId);
+            return row.isRunning() && row.runId() != runId;
+        }
+    }
+
+    /** Also takes the payloads of the replicas that follow this one, which have their header already. */
+    @Override
+    public void submit(byte[] payload) {
+        if (ReplicaHeader.findIn(payload) != null) {
+            link.forwardPayload(payload);
+        } else {
+            link.submitOwnPayload(new ReplicaHeader(replicaId, runId, store.getPublishedSeqno()).prependTo(payload));
+        }
+    }
+
+    @Override
+    public void endEpoch() {
+        link.clearPendingPayloads();
+    }
+
+    /** A report releases commits, so a second process with this id, which gets no lease, must not send any. */
+    @Override
+    public void sendToPeer(int siteId, byte[] message) {
+        if (holdsLease.getAsBoolean()) {
+            router.sendReport(siteId, message);
+        }
+    }
+
+    @Override
+    public List<Cluster.Site> getSites() {
+        return link.getSites().sites();
+    }
+
+    @Override
+    public @Nullable String findDiskShortage() {
+        return link.getSites().diskShortage();
+    }
+
+    @Override
+    public boolean hasMajority() {
+        return link.getUpstreamId() != 0;
+    }
+
+    @Override
+    public void reportDivergence(long seqno) {
+        divergenceHandler.accept(seqno);
+    }
+}

@@ -1,0 +1,103 @@
+package dev.ordo.replica;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connection on which a replica currently submits, and its payloads that the order does not hold yet. Thread-safe. */
+public final class UpstreamLink {
+    private final int preferredId;
+    private final long failureTimeoutNanos;
+
+    /** A new upstream gets them again. The state machine ignores the duplicates. */
+    private final Deque<byte[]> pendingPayloads = new ArrayDeque<>();
+
+    private volatile @Nullable FeedChannel channel;
+    private volatile long lastHealthyNanos;
+    private volatile FeedMessage.Sites sites = new FeedMessage.Sites(List.of(), null);
+
+    public UpstreamLink(int preferredId, Duration failureTimeout) {
+        this.preferredId = preferredId;
+        this.failureTimeoutNanos = failureTimeout.toNanos();
+    }
+
+    /** Returns the id of the upstream, or 0 if none has lately been heard to be current. */
+    public int getUpstreamId() {
+        FeedChannel current = channel;
+        return current != null && System.nanoTime() - lastHealthyNanos < failureTimeoutNanos ? current.getPeerId() : 0;
+    }
+
+    /** Returns whether candidateId would be better than the present upstream. */
+    boolean needsCandidate(int candidateId) {
+        int upstreamId = getUpstreamId();
+        return upstreamId == 0 || (candidateId == preferredId && upstreamId != preferredId);
+    }
+
+    /** Makes candidate the upstream if it is still needed, and returns whether it was. */
+    synchronized boolean offerChannel(FeedChannel candidate) {
+        if (!needsCandidate(candidate.getPeerId())) {
+            return false;
+        }
+        FeedChannel previous = channel;
+        lastHealthyNanos = System.nanoTime();
+        channel = candidate;
+        if (previous != null) {
+            previous.close();
+        }
+        pendingPayloads.forEach(payload -> candidate.offer(new FeedMessage.Submit(payload)));
+        return true;
+    }
+
+    synchronized void removeChannel(FeedChannel failed) {
+        if (isUpstream(failed)) {
+            channel = null;
+        }
+    }
+
+    boolean isUpstream(FeedChannel candidate) {
+        return candidate.equals(channel);
+    }
+
+    void markHealthy() {
+        lastHealthyNanos = System.nanoTime();
+    }
+
+    FeedMessage.Sites getSites() {
+        return sites;
+    }
+
+    void setSites(FeedMessage.Sites sites) {
+        this.sites = sites;
+    }
+
+    synchronized void submitOwnPayload(byte[] payload) {
+        pendingPayloads.add(payload);
+        forwardPayload(payload);
+    }
+
+    void forwardPayload(byte[] payload) {
+        sendFrame(FeedCodec.encodeMessage(new FeedMessage.Submit(payload)));
+    }
+
+    /** Sends an encoded message, or drops it if there is no upstream. */
+    public void sendFrame(byte[] frame) {
+        FeedChannel current = channel;
+        if (current != null) {
+            current.offerFrame(frame);
+        }
+    }
+
+    /** Forgets an ordered payload, and the earlier ones, which can no longer take effect. */
+    synchronized void confirmPayload(byte[] payload) {
+        if (pendingPayloads.stream().anyMatch(pending -> Arrays.equals(pending, payload))) {
+            while (!Arrays.equals(pendingPayloads.remove(), payload)) {}
+        }
+    }
+
+    synchronized void clearPendingPayloads() {
+        pendingPayloads.clear();
+    }
+}

@@ -1,0 +1,2 @@
+/** Carries the order to replicas, and their payloads and progress reports back. See docs/replicas.md. */
+package dev.ordo.replica;

@@ -1,0 +1,24 @@
+package dev.ordo.server;
+
+import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.server.status.SiteStatus;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A running site or replica, as its {@link SiteServer} sees it. */
+interface Node {
+    SiteStatus getStatus();
+
+    List<HotRow> getHotRows();
+
+    /** Describes a thread that has made no progress for {@code timeout}, or returns null. */
+    @Nullable
+    String findStall(Duration timeout);
+
+    /** Makes the node report a failed disk until it is closed. */
+    void markStoreFailed(String reason);
+
+    /** Prepares a shutdown, and waits up to {@code timeout} for open transactions. */
+    void drain(Duration timeout);
+}

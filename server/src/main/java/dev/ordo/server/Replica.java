@@ -1,0 +1,284 @@
+package dev.ordo.server;
+
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.RateLimiter;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.pgwire.PgServer;
+import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.ReplicaTransfer;
+import dev.ordo.replica.AppliedLog;
+import dev.ordo.replica.Feed;
+import dev.ordo.replica.Follower;
+import dev.ordo.replica.ReplicaCluster;
+import dev.ordo.replica.ReportRouter;
+import dev.ordo.replica.UpstreamLink;
+import dev.ordo.replica.Upstreams;
+import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.Setting;
+import dev.ordo.server.config.SiteAddress;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.server.status.SiteMeasurements;
+import dev.ordo.server.status.SiteMetrics;
+import dev.ordo.server.status.SiteState;
+import dev.ordo.server.status.SiteStatus;
+import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.transaction.Engine;
+import dev.ordo.transaction.EngineStatistics;
+import dev.ordo.transport.BulkChannel;
+import dev.ordo.transport.Transport;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The components of a replica and their wiring: a site's engine and store, fed by a {@link Follower}. */
+final class Replica implements Node, Follower.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final int HEAP_BYTES_PER_LOG_BYTE = 64;
+
+    private final SiteAddress address;
+    private final RocksStore store;
+    private final Transport transport;
+    private final UpstreamLink link;
+    private final ReplicaTransfer transfer;
+    private final ReplicaCluster cluster;
+    private final Engine engine;
+    private final ApplyPipeline pipeline;
+    private final PgServer clientListener;
+    private final RateLimiter warningLimiter = RateLimiter.create(0.1);
+    private volatile boolean hasStoreFailed;
+    private volatile boolean isDraining;
+
+    /** Starts the replica. The parameters are those of a {@link Site}. */
+    Replica(
+            SiteConfiguration configuration,
+            DataDirectory directory,
+            SiteMetrics metrics,
+            SiteThreads threads,
+            Consumer<String> restartRequester,
+            Closer closer)
+            throws IOException {
+        address = configuration.getLocalSite();
+        Duration failureTimeout = configuration.get(Setting.FAILURE_TIMEOUT);
+        store = Site.openStore(configuration, directory);
+        closer.register(store::close);
+        OrderState state = Site.readAppliedState(store);
+
+        EventLoopGroup laneLoops =
+                new MultiThreadIoEventLoopGroup(1, threads.createFactory("lanes"), NioIoHandler.newFactory());
+        closer.register(
+                () -> laneLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+        transport = closer.register(new Transport(
+                address.id(),
+                configuration.getPeerListenAddress(),
+                configuration.loadPeerSecurity(),
+                laneLoops.next(),
+                (_, _, _) -> {}));
+        link = new UpstreamLink(configuration.get(Setting.REPLICA_UPSTREAM), failureTimeout);
+        Upstreams upstreams = new Upstreams(
+                configuration,
+                transport,
+                link,
+                state == null
+                        ? ClusterInitializer.createMembership(configuration.getSites())
+                        : state.getConfiguration());
+        transfer = new ReplicaTransfer(configuration, upstreams, upstreams::getDonorIds, restartRequester);
+        closer.register(transfer::close);
+
+        ReportRouter router = new ReportRouter(address.id(), this::handleReport, (_, frame) -> link.sendFrame(frame));
+        cluster = new ReplicaCluster(
+                address.id(),
+                store,
+                link,
+                router,
+                this::isCurrent,
+                seqno ->
+                        transfer.discardStore("the state digest at seqno=%d differs from the sites'".formatted(seqno)));
+        SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
+        closer.register(scheduler::close);
+        engine = new Engine(
+                Site.createEngineConfig(configuration),
+                store,
+                cluster,
+                scheduler,
+                new SecureRandom(),
+                Recovery.createRefusingAdminFunctions());
+        AppliedLog appliedLog = AppliedLog.createInMemory(
+                store.getPublishedSeqno(), configuration.getHeapBytes() / HEAP_BYTES_PER_LOG_BYTE);
+        pipeline = new ApplyPipeline(
+                engine,
+                store,
+                new EntrySkip(directory.getPath(), 0, List.of(), List::of),
+                appliedLog::appendEntries,
+                (reason, _) -> transfer.start(reason),
+                Math.max(4, configuration.getCpuCount()),
+                threads);
+        closer.register(pipeline::close);
+
+        Feed feed = new Feed(engine, store, cluster, appliedLog, router, BulkChannel::close, failureTimeout);
+        closer.register(feed::close);
+        transport.setReplicaHandler(feed);
+        transport.start();
+        if (state == null) {
+            transfer.start("the replica has no rows");
+        } else {
+            Follower follower = new Follower(
+                    address.id(),
+                    state,
+                    upstreams,
+                    link,
+                    router,
+                    store,
+                    this::deliverEntries,
+                    this,
+                    failureTimeout,
+                    threads.createCommitPathFactory("follower"));
+            closer.register(follower::close);
+            follower.startThreads();
+        }
+        engine.start();
+        try {
+            clientListener = PgServer.start(
+                    Site.createClientListenerConfig(configuration),
+                    new ClientSessionFactory(engine, metrics.getClientOutcomes()),
+                    () -> getState() == SiteState.CATCHING_UP);
+            closer.register(clientListener::close);
+        } finally {
+            closer.register(engine::close);
+        }
+        SystemScheduler monitor = new SystemScheduler("monitor", threads);
+        closer.register(monitor::close);
+        sampleMetrics(metrics, monitor);
+    }
+
+    private void deliverEntries(List<Entry> entries) {
+        for (Entry entry : entries) {
+            pipeline.deliverOptimistic(entry);
+            pipeline.deliverUniform(entry.seqno());
+        }
+        pipeline.flush();
+    }
+
+    private void handleReport(int sourceId, byte[] message) {
+        engine.handlePeerMessage(sourceId, message);
+    }
+
+    private boolean isCurrent() {
+        return engine.isCurrent();
+    }
+
+    private void sampleMetrics(SiteMetrics metrics, SystemScheduler monitor) {
+        metrics.setSample(new SiteMeasurements(
+                null,
+                engine.getStatistics(),
+                clientListener.getStatistics(),
+                store.getStatistics(),
+                transport.getCounters(),
+                0));
+        if (getState() == SiteState.CATCHING_UP && cluster.isOtherRunAdmitted() && warningLimiter.tryAcquire()) {
+            LOGGER.warn(
+                    "Waiting for the end of another run of replica {}. If this repeats, two processes use that id",
+                    address.id());
+        }
+        monitor.schedule(() -> sampleMetrics(metrics, monitor), TimeUnit.SECONDS.toNanos(1));
+    }
+
+    @Override
+    public void handleMissingEntries(String reason) {
+        transfer.start(reason);
+    }
+
+    @Override
+    public void handleForkedOrder(String reason) {
+        transfer.quarantineStore(reason);
+    }
+
+    private SiteState getState() {
+        if (isDraining) {
+            return SiteState.DRAINING;
+        } else if (hasStoreFailed) {
+            return SiteState.DISK_FAILED;
+        } else if (transfer.isRunning()) {
+            return SiteState.STATE_TRANSFER;
+        } else if (engine.isCurrent()) {
+            return SiteState.ACTIVE;
+        }
+        return cluster.hasMajority() ? SiteState.CATCHING_UP : SiteState.CUT_OFF;
+    }
+
+    /** Lists the replica alone, with its upstream as the relay. */
+    @Override
+    public SiteStatus getStatus() {
+        EngineStatistics statistics = engine.getStatistics();
+        SiteState state = getState();
+        int sequencerId = cluster.getSites().stream()
+                .filter(Cluster.Site::isSequencer)
+                .mapToInt(Cluster.Site::id)
+                .findAny()
+                .orElse(0);
+        SiteStatus.Member member = new SiteStatus.Member(
+                address.id(),
+                address.name(),
+                HostAndPort.fromParts(address.host(), address.clientPort()).toString(),
+                state,
+                false,
+                false,
+                statistics.appliedSeqno(),
+                0,
+                0,
+                link.getUpstreamId(),
+                null);
+        return new SiteStatus(
+                address.id(),
+                address.name(),
+                state,
+                false,
+                sequencerId,
+                0,
+                statistics.appliedSeqno(),
+                store.getFlushedSeqno(),
+                statistics.inFlightCount(),
+                List.of(member),
+                List.of());
+    }
+
+    @Override
+    public List<HotRow> getHotRows() {
+        return engine.getHotRows(Site.HOT_ROW_COUNT);
+    }
+
+    @Override
+    public @Nullable String findStall(Duration timeout) {
+        return clientListener.getHeartbeatAge().compareTo(timeout) > 0
+                ? "a client event loop is stuck"
+                : pipeline.findStall(timeout);
+    }
+
+    @Override
+    public void markStoreFailed(String reason) {
+        hasStoreFailed = true;
+    }
+
+    @Override
+    public void drain(Duration timeout) {
+        isDraining = true;
+        clientListener.drain(timeout);
+        if (engine.isCurrent()) {
+            engine.endReplicaRun().join();
+        }
+    }
+}
