@@ -72,3 +72,15 @@ INSERT INTO documents VALUES ('1.00', 1)
 SELECT * FROM documents ORDER BY body
 SELECT * FROM documents WHERE n = 1 AND body > 'true' ORDER BY body DESC
 SELECT n FROM documents WHERE body = '{"b": {}, "a": [null]}'
+-- What frameworks read.
+SELECT pg_sequence_last_value('counters_id_seq') IS NOT NULL, pg_collation_is_visible(100)
+SELECT pg_sequence_last_value('counters')
+SELECT information_schema._pg_char_max_length(1043, 14), information_schema._pg_numeric_scale(1700, 655366)
+SELECT typname FROM pg_type WHERE typinput = 'array_in(cstring,oid,integer)'::regprocedure AND typelem = 16
+SELECT r.type_udt_name::text, p.ordinal_position::int, p.parameter_mode::text, p.parameter_name::text, p.udt_name::text
+  FROM information_schema.routines r JOIN information_schema.parameters p USING (specific_schema, specific_name)
+  WHERE routine_name = 'list_codes'
+SELECT t.relname, i.indexrelname FROM pg_statio_all_tables t JOIN pg_stat_user_indexes i USING (relid) WHERE t.relname = 'parents'
+SELECT policyname FROM pg_policies
+ALTER TABLE parents DISABLE TRIGGER ALL
+ALTER TABLE parents ENABLE TRIGGER ALL

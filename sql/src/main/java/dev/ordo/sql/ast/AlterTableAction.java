@@ -50,6 +50,9 @@ public sealed interface AlterTableAction {
     /** RENAME CONSTRAINT. */
     record RenameConstraint(String name, String newName) implements AlterTableAction {}
 
+    /** DISABLE TRIGGER ALL, which in PostgreSQL also suspends foreign keys. */
+    record DisableTriggers() implements AlterTableAction {}
+
     /** VALIDATE CONSTRAINT. */
     record ValidateConstraint(String name) implements AlterTableAction {}
 }

@@ -1,6 +1,7 @@
 package dev.ordo.sql.catalog;
 
 import dev.ordo.sql.function.FunctionContext;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 
 /** The context in which functions that read the catalog are called. */
@@ -13,4 +14,7 @@ public interface CatalogContext extends FunctionContext {
 
     /** Returns the role whose privileges apply. */
     String getRoleName();
+
+    /** Returns the statement's transaction. */
+    KeyValueTransaction getTransaction();
 }

@@ -98,6 +98,9 @@ final class DdlContext {
 
     /** Returns the schema in which the role creates an object called {@code name}. */
     Schema getCreationSchema(QualifiedName name) {
+        if ("pg_temp".equals(name.schema())) {
+            throw SqlException.unsupported("a temporary object");
+        }
         Catalog catalog = getCatalog();
         Schema schema = name.schema() != null
                 ? catalog.getSchema(name.schema())

@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
@@ -116,6 +117,9 @@ final class TableCommands {
             context.sendNotice("relation \"" + statement.name() + "\" does not exist, skipping");
             return;
         }
+        if (context.getRelation(statement.name()) instanceof View) {
+            throw SqlException.unsupported("this form of ALTER TABLE on the view \"" + statement.name() + "\"");
+        }
         Table oldTable = context.getTableForChange(statement.name());
         int tableOid = oldTable.oid();
         // As in PostgreSQL, drops come first, then type changes, and new constraints can use new columns.
@@ -161,6 +165,12 @@ final class TableCommands {
             case AlterTableAction.SetExpression set -> columns.setExpression(table, set);
             case AlterTableAction.SetEscrow set -> EscrowCommands.setEscrow(context, table, set);
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
+            case AlterTableAction.DisableTriggers _ -> {
+                if (!table.foreignKeys().isEmpty()
+                        || !context.getCatalog().getReferencingKeys(table.oid()).isEmpty()) {
+                    context.sendNotice("the foreign keys of table \"" + table.name() + "\" remain enforced");
+                }
+            }
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);
             case AlterTableAction.AddConstraint add -> constraints.addConstraint(table, add.constraint());

@@ -103,6 +103,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return runner;
     }
 
+    @Override
     public KeyValueTransaction getTransaction() {
         return transaction;
     }

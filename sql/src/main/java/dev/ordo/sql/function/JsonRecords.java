@@ -111,6 +111,9 @@ public final class JsonRecords {
             return null;
         }
         if (type.isArray() && node instanceof List<?> elements) {
+            if (type.elementType().category() == 'N' && elements.stream().anyMatch(List.class::isInstance)) {
+                throw SqlException.unsupported("a multidimensional array");
+            }
             List<@Nullable Object> values = new ArrayList<>();
             elements.forEach(element -> values.add(toValue(element, type.elementType(), context)));
             return values;

@@ -97,7 +97,9 @@ final class AlterParser {
         do {
             if (tokens.peek(1).is("(") && tokens.acceptAny("set", "reset")) {
                 elements.skipStorageParameters();
-            } else {
+            } else if (tokens.accept("disable", "trigger", "all")) {
+                actions.add(new AlterTableAction.DisableTriggers());
+            } else if (!tokens.accept("enable", "trigger", "all")) {
                 actions.add(parseTableAction());
             }
         } while (tokens.accept(","));
@@ -213,6 +215,7 @@ final class AlterParser {
         Boolean isAlways = null;
         List<SequenceOption> options = new ArrayList<>();
         do {
+            tokens.rejectAny("ALTER COLUMN ... ", "reset");
             if (!tokens.isAt("restart")) {
                 tokens.expect("set");
             }

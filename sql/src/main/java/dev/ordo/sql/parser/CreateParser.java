@@ -9,6 +9,8 @@ import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.ast.TableConstraint;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +37,10 @@ final class CreateParser {
         }
         if (tokens.accept("view")) {
             return parseCreateView(orReplace);
+        }
+        if (tokens.isAt("database") && tokens.peek(1).text().equals(TokenStream.DATABASE_NAME)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_DATABASE, "database \"" + TokenStream.DATABASE_NAME + "\" already exists");
         }
         ObjectCommandParser.rejectUnsupportedKind(tokens, "CREATE ");
         if (tokens.isAtAny("temp", "temporary", "local", "global")) {
@@ -173,9 +179,10 @@ final class CreateParser {
 
     private DdlStatement parseCreateSchema() {
         boolean ifNotExists = parseIfNotExists();
-        String name = tokens.isAt("authorization") && tokens.peek(1).isIdentifier()
-                ? tokens.peek(1).text()
-                : tokens.expectIdentifier();
+        if (tokens.isAt("authorization") && !tokens.peek(1).isIdentifier()) {
+            throw tokens.createUnsupportedError("a schema that is named after the current role");
+        }
+        String name = tokens.isAt("authorization") ? tokens.peek(1).text() : tokens.expectIdentifier();
         String owner = tokens.accept("authorization") ? AccessControlParser.parseRoleName(tokens) : null;
         tokens.rejectAny("CREATE SCHEMA ... ", "create", "grant");
         return new DdlStatement.CreateSchema(name, owner, ifNotExists);

@@ -59,6 +59,12 @@ final class FunctionCallParser {
                 tokens.rejectAny("COLLATION ", "for");
                 yield null;
             }
+            case "xmlelement", "xmlexists", "xmlforest", "xmlparse", "xmlpi", "xmlroot", "xmlserialize", "xmltable" -> {
+                if (tokens.isAt("(")) {
+                    throw tokens.createUnsupportedError("the function " + keyword);
+                }
+                yield null;
+            }
             case "current_timestamp" -> parseCurrentTime(keyword, "timestamptz", position);
             case "current_time" -> parseCurrentTime(keyword, "timetz", position);
             case "localtimestamp" -> parseCurrentTime(keyword, "timestamp", position);

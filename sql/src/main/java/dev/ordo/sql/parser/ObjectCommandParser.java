@@ -21,6 +21,7 @@ final class ObjectCommandParser {
             "constraint trigger",
             "conversion",
             "database",
+            "default conversion",
             "default privileges",
             "domain",
             "event trigger",

@@ -141,6 +141,7 @@ final class SessionStatementParser {
             tokens.rejectAny("SET TRANSACTION ", "snapshot");
             return new SessionStatement.SetTransaction(parseTransactionModes(), false);
         }
+        tokens.reject("xml", "option");
         boolean hasKeywordSyntax =
                 !tokens.peek(1).is(".") && tokens.isAtAny("time", "session", "names", "schema", "role");
         String name = parseVariableName();

@@ -25,6 +25,7 @@ final class TableElementParser {
     ColumnDefinition parseColumn(List<TableConstraint> constraints) {
         String name = tokens.expectIdentifier();
         TypeName type = parser.types.parseTypeName();
+        tokens.reject("compression");
         Boolean notNull = null;
         SourceExpression defaultValue = null;
         SourceExpression generation = null;

@@ -19,7 +19,7 @@ public final class TokenStream {
     /** The deepest nesting of expressions and queries. Recursion over such a tree fits any thread's stack. */
     public static final int MAX_DEPTH = 200;
 
-    private static final String DATABASE_NAME = "ordo";
+    static final String DATABASE_NAME = "ordo";
 
     private final String source;
     private final List<Token> tokens;

@@ -5,6 +5,10 @@ import java.util.List;
 
 /** The catalogs of the kinds of object that users cannot create in Ordo. Clients query them, and find no rows. */
 final class EmptyCatalogs {
+    private static final String TYPE_COLUMNS = """
+        data_type varchar, character_maximum_length int4, numeric_precision int4, numeric_scale int4,
+        datetime_precision int4, udt_catalog name, udt_schema name, udt_name name""";
+
     private EmptyCatalogs() {}
 
     static List<SystemRelation> createAll() {
@@ -107,16 +111,34 @@ final class EmptyCatalogs {
                         12_008,
                         "pg_matviews",
                         "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text"),
-                RelationBuilder.inInformationSchema(13_020, "triggers", _ -> List.of())
-                        .addConstants("""
+                create(
+                        12_040,
+                        "pg_policies",
+                        "schemaname name, tablename name, policyname name, permissive text, roles _name, cmd text, qual text, with_check text"),
+                createInInformationSchema(
+                        13_031,
+                        "domains",
+                        "domain_catalog name, domain_schema name, domain_name name, domain_default varchar, "
+                                + TYPE_COLUMNS),
+                createInInformationSchema(
+                        13_032,
+                        "attributes",
+                        "attribute_name name, ordinal_position int4, attribute_default varchar, is_nullable varchar, "
+                                + "attribute_udt_schema name, attribute_udt_name name, " + TYPE_COLUMNS),
+                createInInformationSchema(13_020, "triggers", """
                                 trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,
                                 event_object_catalog name, event_object_schema name, event_object_table name,
-                                action_statement varchar, action_timing varchar""", null)
-                        .build());
+                                action_statement varchar, action_timing varchar"""));
     }
 
     private static SystemRelation create(int oid, String name, String columns) {
         return RelationBuilder.inPgCatalog(oid, name, _ -> List.of())
+                .addConstants(columns, null)
+                .build();
+    }
+
+    private static SystemRelation createInInformationSchema(int oid, String name, String columns) {
+        return RelationBuilder.inInformationSchema(oid, name, _ -> List.of())
                 .addConstants(columns, null)
                 .build();
     }

@@ -10,7 +10,6 @@ import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
-import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SystemRelation;
@@ -36,7 +35,6 @@ final class InformationSchemaObjects {
                 createViews(),
                 createColumns(),
                 createSequences(),
-                createRoutines(),
                 createPrivileges(13_007, "table_privileges"),
                 createPrivileges(13_008, "role_table_grants"));
     }
@@ -185,22 +183,22 @@ final class InformationSchemaObjects {
                 .orElse(null);
     }
 
-    private static String formatDataType(SqlType type) {
+    static String formatDataType(SqlType type) {
         return type.isArray() ? "ARRAY" : type.kind() == TypeKind.ENUM ? "USER-DEFINED" : type.displayName();
     }
 
-    private static String getTypeSchemaName(Catalog catalog, SqlType type) {
+    static String getTypeSchemaName(Catalog catalog, SqlType type) {
         return catalog.findObject((type.isArray() ? type.elementType() : type).oid())
                         instanceof EnumDefinition definition
                 ? CatalogEntries.getSchemaName(catalog, definition)
                 : "pg_catalog";
     }
 
-    private static @Nullable Integer findCharacterLength(SqlType type) {
+    static @Nullable Integer findCharacterLength(SqlType type) {
         return type.category() == 'S' && type.precision() >= 0 ? type.precision() : null;
     }
 
-    private static @Nullable Integer findNumericPrecision(SqlType type) {
+    static @Nullable Integer findNumericPrecision(SqlType type) {
         return switch (type.kind()) {
             case INTEGER -> type.length() * Byte.SIZE;
             case FLOAT -> type.length() == Float.BYTES ? Float.PRECISION : Double.PRECISION;
@@ -217,7 +215,7 @@ final class InformationSchemaObjects {
         };
     }
 
-    private static @Nullable Integer findNumericScale(SqlType type) {
+    static @Nullable Integer findNumericScale(SqlType type) {
         return switch (type.kind()) {
             case INTEGER -> 0;
             case NUMERIC -> type.precision() < 0 ? null : type.scale();
@@ -225,7 +223,7 @@ final class InformationSchemaObjects {
         };
     }
 
-    private static @Nullable Integer findDatetimePrecision(SqlType type) {
+    static @Nullable Integer findDatetimePrecision(SqlType type) {
         return switch (type.kind()) {
             case DATE -> 0;
             case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> type.precision() < 0 ? 6 : type.precision();
@@ -252,28 +250,6 @@ final class InformationSchemaObjects {
                 .add("maximum_value varchar", sequence -> Long.toString(sequence.maxValue()))
                 .add("increment varchar", sequence -> Long.toString(sequence.increment()))
                 .add("cycle_option varchar", sequence -> formatYesOrNo(sequence.isCyclic()))
-                .build();
-    }
-
-    private static SystemRelation createRoutines() {
-        return inInformationSchema(13_006, "routines", catalog -> catalog.getObjects(Routine.class))
-                .addConstants("specific_catalog name", DATABASE_NAME)
-                .add("specific_schema name", CatalogEntries::getSchemaName)
-                .add("specific_name name", routine -> routine.name() + "_" + routine.oid())
-                .addConstants("routine_catalog name", DATABASE_NAME)
-                .add("routine_schema name", CatalogEntries::getSchemaName)
-                .add("routine_name name", Routine::name)
-                .add("routine_type varchar", routine -> routine.isProcedure() ? "PROCEDURE" : "FUNCTION")
-                .add(
-                        "data_type varchar",
-                        routine -> routine.isProcedure() ? null : formatDataType(routine.returnType()))
-                .add("routine_body varchar", routine -> routine.language() == Routine.Language.SQL ? "SQL" : "EXTERNAL")
-                .add("routine_definition varchar", Routine::body)
-                .add("external_language varchar", routine -> routine.language().name())
-                .add(
-                        "is_deterministic varchar",
-                        routine -> formatYesOrNo(routine.volatility() == Routine.Volatility.IMMUTABLE))
-                .add("security_type varchar", routine -> routine.isSecurityDefiner() ? "DEFINER" : "INVOKER")
                 .build();
     }
 

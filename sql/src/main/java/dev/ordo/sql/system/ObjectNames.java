@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
@@ -59,18 +60,31 @@ public final class ObjectNames {
             return type == null ? null : type.oid();
         }
         if (regType.isSameAs(Types.REGPROCEDURE)) {
-            return getOid(catalog.findRoutine(Parser.parseRoutineName(text), searchPath));
+            return findRoutineOid(Parser.parseRoutineName(text));
         }
         QualifiedName name = Parser.parseQualifiedName(text);
-        if (regType.isSameAs(Types.REGPROC) && name.name().equals(ARRAY_INPUT_NAME)) {
-            return TypeCatalogs.ARRAY_INPUT_OID;
-        }
         return switch (regType.name()) {
             case "regclass" -> findRelationOid(name);
             case "regnamespace" -> getOid(catalog.findSchema(name.name()));
             case "regrole" -> getOid(catalog.findRole(name.name()));
-            default -> getOid(catalog.findRoutine(new ObjectName(ObjectName.Kind.FUNCTION, name), searchPath));
+            default -> findRoutineOid(new ObjectName(ObjectName.Kind.FUNCTION, name));
         };
+    }
+
+    private @Nullable Integer findRoutineOid(ObjectName name) {
+        if (name.name().name().equals(ARRAY_INPUT_NAME)) {
+            return TypeCatalogs.ARRAY_INPUT_OID;
+        }
+        Integer oid = getOid(catalog.findRoutine(name, searchPath));
+        if (oid == null
+                && !FunctionRegistry.getBuiltin()
+                        .getOverloads(name.name().name())
+                        .isEmpty()
+                && Objects.requireNonNullElse(name.name().schema(), "pg_catalog")
+                        .equals("pg_catalog")) {
+            throw SqlException.unsupported("the OID of the built-in function " + name.name());
+        }
+        return oid;
     }
 
     private @Nullable Integer findRelationOid(QualifiedName name) {

@@ -8,17 +8,23 @@ import static dev.ordo.sql.type.Types.REGCLASS;
 import static dev.ordo.sql.type.Types.TEXT;
 
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Comment;
+import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.function.FunctionDefinition;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
@@ -48,6 +54,8 @@ public final class SystemFunctions {
         addSetReturningFunctions(functions);
         addAbsentFeatureFunctions(functions);
         PrivilegeFunctions.addAll(functions);
+        InformationSchemaRoutines.addFunctions(functions);
+        functions.add("pg_sequence_last_value", List.of(REGCLASS), Types.INT8, SystemFunctions::findLastValue);
         return functions.toList();
     }
 
@@ -90,6 +98,7 @@ public final class SystemFunctions {
                     regType,
                     call -> call.getNames().findOid(regType, call.getText(0)));
         }
+        functions.add("pg_collation_is_visible", List.of(OID), BOOL, _ -> true); // All collations are in pg_catalog.
         for (String kind : List.of("table", "type", "function")) {
             functions.add("pg_" + kind + "_is_visible", List.of(OID), BOOL, SystemFunctions::findVisibility);
         }
@@ -127,6 +136,21 @@ public final class SystemFunctions {
                 .map(sequence -> Identifiers.quote(catalog.getQualifiedName(sequence)))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the highest value that a site has reserved, or null if none has. */
+    private static @Nullable Long findLastValue(Call call) {
+        if (!(call.findObject() instanceof Sequence sequence)) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "the relation with OID " + call.getValue(0) + " is not a sequence");
+        }
+        AccessControl access = new AccessControl(
+                call.getCatalog(), call.getCatalog().getRole(call.context().getRoleName()));
+        if (!access.hasPrivilege(sequence, Privilege.USAGE)) {
+            access.checkPrivilege(sequence, Privilege.SELECT);
+        }
+        SequenceStore.Counter counter = SequenceStore.readCounter(call.context().getTransaction(), sequence);
+        return counter.isCalled() ? counter.lastValue() : null;
     }
 
     private static @Nullable Boolean findVisibility(Call call) {

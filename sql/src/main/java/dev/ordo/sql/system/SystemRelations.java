@@ -13,6 +13,8 @@ public final class SystemRelations {
                     TypeCatalogs.createAll(),
                     ClusterCatalogs.createAll(),
                     EmptyCatalogs.createAll(),
+                    StatisticsCatalogs.createAll(),
+                    InformationSchemaRoutines.createAll(),
                     InformationSchemaObjects.createAll(),
                     InformationSchemaConstraints.createAll())
             .flatMap(List::stream)
