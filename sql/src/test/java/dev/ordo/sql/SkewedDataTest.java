@@ -30,6 +30,8 @@ CREATE INDEX ON sales (state)
 CREATE INDEX ON sales (code)
 CREATE INDEX ON sales (day)
 CREATE INDEX ON sales (sent)
+        CREATE INDEX ON sales (sent) WHERE day < 0
+        CREATE INDEX ON sales (lower(state))
 """.formatted(ROW_COUNT).lines().forEach(comparison::compare);
     }
 
@@ -46,6 +48,7 @@ CREATE INDEX ON sales (sent)
                 "SELECT count(*) FROM sales WHERE tenant = 0 AND state = 'new'",
                 "SELECT id FROM sales WHERE tenant = 0 AND buyer IN (3, 900)",
                 "SELECT id FROM sales WHERE tenant = 0 AND id > 29990",
+                "SELECT id FROM sales WHERE tenant = 0 AND lower(state) = 'new'",
                 "SELECT id FROM sales WHERE tenant = 0 AND code LIKE 'c299%'",
                 "SELECT id FROM sales WHERE tenant = 0 AND (code = 'c2' OR buyer = 3)",
                 "SELECT id FROM sales WHERE tenant = 0 AND (now() IS NULL OR code = 'c2')",

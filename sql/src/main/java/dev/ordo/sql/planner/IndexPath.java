@@ -66,9 +66,14 @@ final class IndexPath {
             if (!index.isUnique()) {
                 keys.addAll(layout.getClusteredKeys());
             }
+            BitSet unreferencedSlots = Source.subtract(source.outputs, binder.referencedSlots);
             keys.forEach(key -> keyExpressions.add(TableCompiler.bindKey(binder, source, key)));
             if (index.predicate() != null) {
                 matchPredicate(TableCompiler.bindCondition(binder, source, index.predicate()));
+            }
+            if (binder.hasAdaptivePlans()) {
+                // The index definition is only matched. Alternative plans must all produce the same slots.
+                binder.referencedSlots.andNot(unreferencedSlots);
             }
             matchKeys();
         }
