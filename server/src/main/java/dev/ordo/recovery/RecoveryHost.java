@@ -10,7 +10,7 @@ public interface RecoveryHost {
     /** Returns a recent status. */
     BroadcastStatus getBroadcastStatus();
 
-    /** Returns the 90th percentile of this site's commit latency since the last call, or 0 if nothing committed. */
+    /** Returns the median of this site's commit latency since the last call, or 0 if nothing committed. */
     long takeCommitLatencyNanos();
 
     /** Calls {@link dev.ordo.broadcast.Broadcast#beginStateTransfer} on the broadcast's thread. */

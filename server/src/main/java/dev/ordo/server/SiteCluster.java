@@ -131,7 +131,7 @@ final class SiteCluster implements Cluster, RecoveryHost {
 
     @Override
     public long takeCommitLatencyNanos() {
-        return commitNanos.getIntervalHistogram().getValueAtPercentile(90);
+        return commitNanos.getIntervalHistogram().getValueAtPercentile(50);
     }
 
     @Override

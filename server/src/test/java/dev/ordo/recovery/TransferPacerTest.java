@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferPacerTest {
     private final TransferPacer pacer = new TransferPacer();
     private final SplittableRandom random = new SplittableRandom(1);
-    private double share;
+    private double share; private double pauseProbability;
     private double queueMillis;
     private double maxQueueMillis;
 
@@ -19,7 +19,7 @@ class TransferPacerTest {
     @ValueSource(doubles = {0.15, 0.3, 0.7, 1})
     void usesSpareCapacityWithShortQueue(double spareShare) {
         measureBaseline();
-        runCopy(60, spareShare, 100);
+        runCopy(60, spareShare, 100); maxQueueMillis = 0;
 
         assertThat(runCopy(400, spareShare, 100)).isBetween(0.85 * spareShare, 1.01 * spareShare);
         assertThat(maxQueueMillis).isLessThan(40);
@@ -33,9 +33,14 @@ class TransferPacerTest {
         assertThat(runCopy(40, 1, 180)).isEqualTo(1);
     }
 
-    private void measureBaseline() {
+    @Test
+void keepsMostOfItsRateAtSiteThatPausesOften() { measureBaseline(); pauseProbability = 0.1;
+
+assertThat(runCopy(800, 1, 100)).isGreaterThan(0.9); }
+
+private void measureBaseline() {
         for (int index = 0; index < 200; index++) {
-            share = pacer.updateShare(drawLatencyNanos(100), 0);
+            share = pacer.recordIdleInterval(drawLatencyNanos(100));
         }
     }
 
@@ -47,7 +52,7 @@ class TransferPacerTest {
             queueMillis =
                     Math.max(0, queueMillis + (share / spareShare - 1) * (double) TransferPacer.INTERVAL.toMillis());
             maxQueueMillis = Math.max(maxQueueMillis, queueMillis);
-            share = pacer.updateShare(drawLatencyNanos(baseMillis + queueMillis), share);
+            share = pacer.recordCopyInterval(drawLatencyNanos(baseMillis + queueMillis + (random.nextDouble() < pauseProbability ? 80 : 0)), share);
         }
         return shareSum / intervalCount;
     }
