@@ -63,7 +63,10 @@ public final class RecoveredLog {
         pastIncarnations = Set.copyOf(incarnations);
     }
 
-    /** Marks the added entries up to {@code seqno}, inclusive, as stable. */
+    /** Reports the first seqno on disk, after the last {@link #add}. It has no effect on a log that will be reset. */
+public void setFirstSeqno(long seqno) { if (firstSeqno != 0 && !isSuperseded) { firstSeqno = seqno; } }
+
+/** Marks the added entries up to {@code seqno}, inclusive, as stable. */
     public void markStable(long seqno) {
         while (stableState.getSeqno() < seqno) {
             stableState.apply(unstableEntries.removeFirst());
@@ -91,7 +94,7 @@ public final class RecoveredLog {
     }
 
     /**
-     * Adds the log's next entry. Entries below the base seqno may be omitted; {@link Broadcast#handleLogTrimmed} then
+     * Adds the log's next entry. Entries below the base seqno may be omitted; {@link #setFirstSeqno} then
      * reports where the log really starts. A log that ends before the base, or conflicts with it, is reset.
      */
     public void add(Entry entry) {
