@@ -64,9 +64,13 @@ public final class RecoveredLog {
     }
 
     /** Reports the first seqno on disk, after the last {@link #add}. It has no effect on a log that will be reset. */
-public void setFirstSeqno(long seqno) { if (firstSeqno != 0 && !isSuperseded) { firstSeqno = seqno; } }
+    public void setFirstSeqno(long seqno) {
+        if (firstSeqno != 0 && !isSuperseded) {
+            firstSeqno = seqno;
+        }
+    }
 
-/** Marks the added entries up to {@code seqno}, inclusive, as stable. */
+    /** Marks the added entries up to {@code seqno}, inclusive, as stable. */
     public void markStable(long seqno) {
         while (stableState.getSeqno() < seqno) {
             stableState.apply(unstableEntries.removeFirst());

@@ -87,7 +87,9 @@ final class Donor implements BulkTransport.Handler {
     void adjustRate(long latencyNanos) {
         double maxBytesPerSecond = (double) settings.maxBytesPerSecond();
         double bytesPerSecond = (double) sentBytes.getAndSet(0) * 1e3 / (double) TransferPacer.INTERVAL.toMillis();
-        double share = manifests.isEmpty() ? pacer.recordIdleInterval(latencyNanos) : pacer.recordCopyInterval(latencyNanos, bytesPerSecond / maxBytesPerSecond);
+        double share = manifests.isEmpty()
+                ? pacer.recordIdleInterval(latencyNanos)
+                : pacer.recordCopyInterval(latencyNanos, bytesPerSecond / maxBytesPerSecond);
         rateLimiter.setRate(Math.max(MIN_BYTES_PER_SECOND, share * maxBytesPerSecond));
     }
 

@@ -1,7 +1,5 @@
 package dev.ordo.recovery;
 
-import dev.ordo.broadcast.BroadcastStatus;
-import dev.ordo.broadcast.Configuration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.log.StateFile;
@@ -202,7 +200,9 @@ final class Joiner implements AutoCloseable {
             return;
         }
 
-        if (usableBytes + sumReclaimableBytes(directories.getStore()) >= requiredBytes && !directories.isQuarantined() && isActiveMajorityElsewhere()) {
+        if (usableBytes + sumReclaimableBytes(directories.getStore()) >= requiredBytes
+                && !directories.isQuarantined()
+                && host.isStoreDispensable()) {
             directories.markStoreForDeletion();
             host.requestRestart("the outdated rows must make room for a checkpoint");
         }
@@ -211,18 +211,14 @@ final class Joiner implements AutoCloseable {
                         .formatted(directories.dataDirectory(), requiredBytes, usableBytes));
     }
 
-    private boolean isActiveMajorityElsewhere() {
-  BroadcastStatus status = host.getBroadcastStatus();
-  List<Integer> voterIds = status.configuration().sites().stream().filter(Configuration.Site::isVoter).map(Configuration.Site::id).toList();
-  long activeCount = status.peers().stream().filter(peer -> voterIds.contains(peer.siteId()) && peer.isConnected() && peer.participation() == BroadcastStatus.Participation.ACTIVE).count();
-  return 2 * activeCount > voterIds.size();
-}
-
-/** Leaves out the files that a backup links to. */
-private static long sumReclaimableBytes(Path directory) throws IOException {
+    /** Leaves out the files that a backup links to. */
+    private static long sumReclaimableBytes(Path directory) throws IOException {
         long sizeBytes = 0;
         for (Path file : Files.exists(directory) ? CheckpointFile.listDirectory(directory) : List.<Path>of()) {
-            sizeBytes += StoreFiles.isTableFile(file.toString()) && Files.getAttribute(file, "unix:nlink").equals(1) ? file.toFile().length() : 0;
+            sizeBytes += StoreFiles.isTableFile(file.toString())
+                            && Files.getAttribute(file, "unix:nlink").equals(1)
+                    ? file.toFile().length()
+                    : 0;
         }
         return sizeBytes;
     }

@@ -12,6 +12,9 @@ interface JoinerHost {
 
     void recordFailure(int donorId);
 
+    /** Returns whether the outdated rows may be deleted: those of a replica, or of a site beside an active majority. */
+    boolean isStoreDispensable();
+
     /** Announces the checkpoint whose copy begins. */
     default void beginStateTransfer(OrderState checkpoint) {}
 

@@ -91,6 +91,11 @@ public final class ReplicaTransfer implements AutoCloseable {
         }
 
         @Override
+        public boolean isStoreDispensable() {
+            return true;
+        }
+
+        @Override
         public void recordFailure(int donorId) {
             nextRoundNanos = System.nanoTime() + retryDelay.toNanos();
         }

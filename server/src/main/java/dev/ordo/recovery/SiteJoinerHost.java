@@ -1,6 +1,9 @@
 package dev.ordo.recovery;
 
+import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.OrderState;
+import java.util.List;
 import java.util.Optional;
 
 /** Chooses a site's donors by the broadcast's status, and lets the broadcast collect the log during the copy. */
@@ -44,5 +47,20 @@ final class SiteJoinerHost implements JoinerHost {
     @Override
     public void requestRestart(String reason) {
         host.requestRestart(reason);
+    }
+
+    @Override
+    public boolean isStoreDispensable() {
+        BroadcastStatus status = host.getBroadcastStatus();
+        List<Integer> voterIds = status.configuration().sites().stream()
+                .filter(Configuration.Site::isVoter)
+                .map(Configuration.Site::id)
+                .toList();
+        long activeCount = status.peers().stream()
+                .filter(peer -> voterIds.contains(peer.siteId())
+                        && peer.isConnected()
+                        && peer.participation() == BroadcastStatus.Participation.ACTIVE)
+                .count();
+        return 2 * activeCount > voterIds.size();
     }
 }

@@ -1,10 +1,8 @@
 package dev.ordo.recovery;
 
-import java.util.Queue;
 import com.google.common.collect.EvictingQueue;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Queue;
 
 /**
  * Sets a donor's rate from its own commit latency, which rises whichever resource the copy exhausts: the link, the disk or
@@ -80,7 +78,8 @@ final class TransferPacer {
     }
 
     private long computeLimitNanos() {
-        long[] samples = baselineSamples.stream().mapToLong(Long::longValue).sorted().toArray();
+        long[] samples =
+                baselineSamples.stream().mapToLong(Long::longValue).sorted().toArray();
         return (long) ((double) samples[samples.length * 3 / 4] * TOLERATED_RISE) + TOLERATED_RISE_NANOS;
     }
 }

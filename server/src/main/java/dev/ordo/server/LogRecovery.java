@@ -120,7 +120,8 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
                 recoveredLog.markStable(entry.seqno());
             }
         });
-        recoveredLog.setFirstSeqno(log.getFirstSeqno()); if (recoveredLog.isSuperseded()) {
+        recoveredLog.setFirstSeqno(log.getFirstSeqno());
+        if (recoveredLog.isSuperseded()) {
             suspicions.add("the log conflicts with the stored rows at seqno=" + start.getSeqno());
         }
         long lastSeqno = Math.max(log.getNextSeqno() - 1, logBase == null ? 0 : logBase.getSeqno());

@@ -213,7 +213,8 @@ final class Site implements Node, SiteMonitor.Source {
     static RocksStore openStore(SiteConfiguration configuration, DataDirectory directory) throws IOException {
         return RocksStore.open(
                 new StoreDirectories(directory.getPath()).prepareStore(),
-                StoreOptions.createDefault(configuration.getBlockCacheBytes()));
+                StoreOptions.createDefault(configuration.getBlockCacheBytes()),
+                configuration.getSites().size() == 1);
     }
 
     static @Nullable OrderState readAppliedState(RocksStore store) {

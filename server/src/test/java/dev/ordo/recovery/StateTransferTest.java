@@ -198,25 +198,28 @@ class StateTransferTest {
     }
 
     @Test
-void deletesOutdatedRowsOnlyIfThatMakesRoom() throws IOException {
-  Path store = getDirectories(4).getStore();
-  TestStores.createStore(store).close();
-  Path backup = Files.createDirectory(directory.resolve("backup"));
-  for (Path file : CheckpointFile.listDirectory(store)) { Files.createLink(backup.resolve(file.getFileName()), file); }
-  TestJoiner joiner = new TestJoiner(4);
-  joiners.add(joiner);
-  joiner.usableBytes = (256L << 20) + TestStores.ENTRY_BYTES;
-  joiner.joiner.requireTransfer("test");
-  await().atMost(TEST_TIMEOUT).until(() -> joiner.joiner.getProgress().lastError().contains("too small"));
-  assertThat(joiner.isRestartRequested).isFalse();
+    void deletesOutdatedRowsOnlyIfThatMakesRoom() throws IOException {
+        Path store = getDirectories(4).getStore();
+        TestStores.createStore(store).close();
+        Path backup = Files.createDirectory(directory.resolve("backup"));
+        for (Path file : CheckpointFile.listDirectory(store)) {
+            Files.createLink(backup.resolve(file.getFileName()), file);
+        }
+        TestJoiner joiner = new TestJoiner(4);
+        joiners.add(joiner);
+        joiner.usableBytes = (256L << 20) + TestStores.ENTRY_BYTES;
+        joiner.joiner.requireTransfer("test");
+        await().atMost(TEST_TIMEOUT)
+                .until(() -> joiner.joiner.getProgress().lastError().contains("too small"));
+        assertThat(joiner.isRestartRequested).isFalse();
 
-  StoreDirectories.deleteRecursively(backup);
+        StoreDirectories.deleteRecursively(backup);
 
-  await().atMost(TEST_TIMEOUT).until(() -> joiner.isRestartRequested);
-  assertThat(getDirectories(4).prepareStore()).doesNotExist();
-}
+        await().atMost(TEST_TIMEOUT).until(() -> joiner.isRestartRequested);
+        assertThat(getDirectories(4).prepareStore()).doesNotExist();
+    }
 
-@Test
+    @Test
     void finishesAnInstallationThatWasInterruptedWhileDeletingTheOldStore() throws IOException {
         TestJoiner joiner = startJoiner(4);
         await().atMost(TEST_TIMEOUT).until(() -> joiner.isRestartRequested);

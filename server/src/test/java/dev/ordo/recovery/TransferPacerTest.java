@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferPacerTest {
     private final TransferPacer pacer = new TransferPacer();
     private final SplittableRandom random = new SplittableRandom(1);
-    private double share; private double pauseProbability;
+    private double share;
+    private double pauseProbability;
     private double queueMillis;
     private double maxQueueMillis;
 
@@ -19,7 +20,8 @@ class TransferPacerTest {
     @ValueSource(doubles = {0.15, 0.3, 0.7, 1})
     void usesSpareCapacityWithShortQueue(double spareShare) {
         measureBaseline();
-        runCopy(60, spareShare, 100); maxQueueMillis = 0;
+        runCopy(60, spareShare, 100);
+        maxQueueMillis = 0;
 
         assertThat(runCopy(400, spareShare, 100)).isBetween(0.85 * spareShare, 1.01 * spareShare);
         assertThat(maxQueueMillis).isLessThan(40);
@@ -34,11 +36,14 @@ class TransferPacerTest {
     }
 
     @Test
-void keepsMostOfItsRateAtSiteThatPausesOften() { measureBaseline(); pauseProbability = 0.1;
+    void keepsMostOfItsRateAtSiteThatPausesOften() {
+        measureBaseline();
+        pauseProbability = 0.1;
 
-assertThat(runCopy(800, 1, 100)).isGreaterThan(0.9); }
+        assertThat(runCopy(800, 1, 100)).isGreaterThan(0.9);
+    }
 
-private void measureBaseline() {
+    private void measureBaseline() {
         for (int index = 0; index < 200; index++) {
             share = pacer.recordIdleInterval(drawLatencyNanos(100));
         }
@@ -52,7 +57,9 @@ private void measureBaseline() {
             queueMillis =
                     Math.max(0, queueMillis + (share / spareShare - 1) * (double) TransferPacer.INTERVAL.toMillis());
             maxQueueMillis = Math.max(maxQueueMillis, queueMillis);
-            share = pacer.recordCopyInterval(drawLatencyNanos(baseMillis + queueMillis + (random.nextDouble() < pauseProbability ? 80 : 0)), share);
+            share = pacer.recordCopyInterval(
+                    drawLatencyNanos(baseMillis + queueMillis + (random.nextDouble() < pauseProbability ? 80 : 0)),
+                    share);
         }
         return shareSum / intervalCount;
     }

@@ -67,23 +67,27 @@ class RestoredDiskTest {
     }
 
     @Test
-void catchesUpFromLogsOfPeersThatRestarted() throws Exception {
-  try (TestSites sites = new TestSites(directory, 3, Map.of())) {
-    sites.startAll();
-    sites.stopSite(3);
-    Path fileInStore = Files.createFile(sites.getConfiguration(3).getDataDirectory().resolve("store/original"));
-    long seqno = sites.getServer(1).getStatus().appliedSeqno();
-    await().atMost(TestSites.TIMEOUT).until(() -> sites.getServer(1).getStatus().appliedSeqno() > seqno + 10);
-    sites.stopSite(1);
-    sites.stopSite(2);
+    void catchesUpFromLogsOfPeersThatRestarted() throws Exception {
+        try (TestSites sites = new TestSites(directory, 3, Map.of())) {
+            sites.startAll();
+            sites.stopSite(3);
+            Path fileInStore = Files.createFile(
+                    sites.getConfiguration(3).getDataDirectory().resolve("store/original"));
+            long seqno = sites.getServer(1).getStatus().appliedSeqno();
+            await().atMost(TestSites.TIMEOUT)
+                    .until(() -> sites.getServer(1).getStatus().appliedSeqno() > seqno + 10);
+            sites.stopSite(1);
+            sites.stopSite(2);
 
-    sites.startAll();
+            sites.startAll();
 
-    assertThat(fileInStore).as("a file that a state transfer would delete").exists();
-  }
-}
+            assertThat(fileInStore)
+                    .as("a file that a state transfer would delete")
+                    .exists();
+        }
+    }
 
-private static Vote recoverVote(TestSites sites) throws IOException {
+    private static Vote recoverVote(TestSites sites) throws IOException {
         try (DataDirectory data = DataDirectory.open(sites.getConfiguration(1));
                 SegmentedLog log = SegmentedLog.open(data.getLogDirectory(), 2 << 20)) {
             OrderState state = StoreFiles.readStore(data.getPath().resolve("store"), Engine::readOrderState);

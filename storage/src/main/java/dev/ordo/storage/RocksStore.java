@@ -24,7 +24,7 @@ public final class RocksStore implements Store {
     private final OverlayWriter writer;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private RocksStore(Path directory, StoreOptions options) {
+    private RocksStore(Path directory, StoreOptions options, boolean isOnlyCopy) {
         this.directory = directory;
         this.options = options;
         RocksDatabase database = new RocksDatabase(directory, options, RocksDatabase.Access.READ_WRITE);
@@ -41,14 +41,19 @@ public final class RocksStore implements Store {
         }
         this.context = new BaseSnapshot.Context(database, tree, new RowCache(options.rowCacheBytes(), recentWrites));
         LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes(), directory);
-        this.writeBehind = new WriteBehind(context, options, reclaimer, seqno);
+        this.writeBehind = new WriteBehind(context, options, reclaimer, seqno, isOnlyCopy);
         this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
         writeBehind.start();
     }
 
     /** Opens the store in {@code directory}, or creates an empty one at seqno 0. */
     public static RocksStore open(Path directory, StoreOptions options) {
-        return new RocksStore(directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)));
+        return open(directory, options, false);
+    }
+
+    /** Damage that the cache's loader meets fails a store, so that it gets replaced, unless it {@code isOnlyCopy}. */
+    public static RocksStore open(Path directory, StoreOptions options, boolean isOnlyCopy) {
+        return new RocksStore(directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)), isOnlyCopy);
     }
 
     /** Lets {@link #open} accept the closed store in {@code directory} although another program has written rows to it. */

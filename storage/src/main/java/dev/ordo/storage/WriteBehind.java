@@ -41,9 +41,17 @@ final class WriteBehind implements Runnable {
     private volatile boolean stopping;
     private volatile @Nullable Throwable failure;
     private volatile @Nullable String diskFullMessage;
+    private final boolean toleratesDamagedRanges;
+    private boolean hasMetDamagedRange;
     private long lastFlushNanos = System.nanoTime();
 
-    WriteBehind(BaseSnapshot.Context context, StoreOptions options, LayerReclaimer reclaimer, long initialSeqno) {
+    WriteBehind(
+            BaseSnapshot.Context context,
+            StoreOptions options,
+            LayerReclaimer reclaimer,
+            long initialSeqno,
+            boolean toleratesDamagedRanges) {
+        this.toleratesDamagedRanges = toleratesDamagedRanges;
         this.context = context;
         this.rangeCacheUpdater = new RangeCacheUpdater(context.rangeCache(), options.rangeCacheBytes());
         this.rangeLoader = new RangeLoader(context.rangeCache(), rangeCacheUpdater, options.rangeCacheBytes());
@@ -129,8 +137,7 @@ final class WriteBehind implements Runnable {
         try {
             while (!stopping) {
                 writeUnlessDiskFull();
-                rangeLoader.loadRanges(
-                        latestBase, context.database().readTableFileBytes(), () -> stopping || isWriting());
+                loadRanges();
                 LockSupport.parkNanos(IDLE_NANOS);
             }
             writeDurableGenerations();
@@ -152,6 +159,21 @@ final class WriteBehind implements Runnable {
         rangeCacheUpdater.close();
         context.tree().close();
         context.database().close();
+    }
+
+    private void loadRanges() {
+        try {
+            if (!hasMetDamagedRange) {
+                rangeLoader.loadRanges(
+                        latestBase, context.database().readTableFileBytes(), () -> stopping || isWriting());
+            }
+        } catch (StorageException e) {
+            if (!toleratesDamagedRanges || !e.isCorruption()) {
+                throw e;
+            }
+            hasMetDamagedRange = true;
+            LOG.error("The store is damaged, and loads no further range into its cache: {}", e.getMessage());
+        }
     }
 
     /** On a full disk RocksDB rejects whole batches, and resumes by itself once there is space. */
