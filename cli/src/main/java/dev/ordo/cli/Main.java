@@ -14,6 +14,7 @@ import dev.ordo.cli.recovery.VerifyCommand;
 import dev.ordo.cli.site.InitCommand;
 import dev.ordo.cli.site.ServerCommand;
 import dev.ordo.cli.site.StatusCommand;
+import dev.ordo.server.status.Release;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -24,7 +25,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "ordo",
         description = "A fully replicated, serializable SQL database for wide-area networks.",
-        version = "Ordo 0.1.0",
+        version = "Ordo " + Release.VERSION,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {

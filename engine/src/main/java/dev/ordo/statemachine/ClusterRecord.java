@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 public final class ClusterRecord {
     /**
      * The cluster version that this code implements. A change of the message format or of SQL semantics raises it, and
-     * takes effect only once {@link #getClusterVersion} has reached it, which is when every site supports it.
+     * takes effect only once {@link #getClusterVersion} has reached it, which needs the support of every site.
      */
     public static final int SUPPORTED_VERSION = 3;
 
@@ -89,11 +89,27 @@ public final class ClusterRecord {
                 .toArray();
         Arrays.sort(voterClocks);
         orderedTimeMillis = Math.max(orderedTimeMillis, voterClocks[(voterClocks.length - 1) / 2]);
-        int commonVersion = configuration.sites().stream()
+        raiseVersion(Math.min(getCommonVersion(configuration), Message.FinalizeUpgrade.MIN_CLUSTER_VERSION));
+    }
+
+    /** Raises the cluster version to version, and returns true, if all sites support it. */
+    boolean finalizeUpgrade(int version, Configuration configuration) {
+        if (getCommonVersion(configuration) < version) {
+            return false;
+        }
+        raiseVersion(version);
+        return true;
+    }
+
+    private int getCommonVersion(Configuration configuration) {
+        return configuration.sites().stream()
                 .mapToInt(site -> supportedVersionBySite[site.id()])
                 .min()
                 .orElseThrow();
-        clusterVersion = Math.max(clusterVersion, commonVersion);
+    }
+
+    private void raiseVersion(int version) {
+        clusterVersion = Math.max(clusterVersion, version);
         checkVersionSupported();
     }
 

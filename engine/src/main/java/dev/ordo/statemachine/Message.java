@@ -102,6 +102,12 @@ public sealed interface Message {
         public static final int MIN_CLUSTER_VERSION = 3;
     }
 
+    /** Raises the cluster version to clusterVersion. The answer is false if a site does not support that. */
+    record FinalizeUpgrade(int clusterVersion) implements Message {
+        /** The cluster version rises by itself up to this one, because earlier releases expect that. */
+        public static final int MIN_CLUSTER_VERSION = 3;
+    }
+
     /** Turns replay on or off. */
     record SetReplay(boolean isEnabled) implements Message {}
 

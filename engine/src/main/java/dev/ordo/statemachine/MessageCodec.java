@@ -47,6 +47,7 @@ public final class MessageCodec {
     private static final int HAS_GUARDS = 2;
 
     private static final int DECLARE_HEAP = 50;
+    private static final int FINALIZE_UPGRADE = 51;
 
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
@@ -112,6 +113,8 @@ public final class MessageCodec {
             case Message.RequestTurn request -> out.writeByte(REQUEST_TURN).writeSizedBytes(request.key());
             case Message.RequestProgress _ -> out.writeByte(REQUEST_PROGRESS);
             case Message.WatchTable watch -> out.writeByte(WATCH_TABLE).writeVarInt(watch.storageId());
+            case Message.FinalizeUpgrade upgrade ->
+                out.writeByte(FINALIZE_UPGRADE).writeVarInt(upgrade.clusterVersion());
             case Message.DeclareHeap heap -> out.writeByte(DECLARE_HEAP).writeVarLong(heap.heapBytes());
             case Message.Barrier _ -> out.writeByte(BARRIER);
             case Message.Attach attach -> out.writeByte(ATTACH).writeString(attach.clientIdentity());
@@ -163,6 +166,7 @@ public final class MessageCodec {
             case REQUEST_TURN -> new Message.RequestTurn(in.readSizedBytes());
             case REQUEST_PROGRESS -> new Message.RequestProgress();
             case WATCH_TABLE -> new Message.WatchTable(in.readVarInt());
+            case FINALIZE_UPGRADE -> new Message.FinalizeUpgrade(in.readVarInt());
             case DECLARE_HEAP -> new Message.DeclareHeap(in.readVarLong());
             case BARRIER -> new Message.Barrier();
             case ATTACH -> new Message.Attach(in.readString());

@@ -247,6 +247,10 @@ public final class StateMachine {
             case Message.Chunk chunk -> ChunkTable.store(writer, originSiteId, chunk);
             case Message.DiscardChunks discard -> ChunkTable.discardGroup(writer, originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
+            case Message.FinalizeUpgrade upgrade -> {
+                return new Outcome.Answer(record.finalizeUpgrade(
+                        upgrade.clusterVersion(), getOrderState().getConfiguration()));
+            }
             case Message.DeclareHeap heap -> HeapSizeTable.putHeapBytes(writer, originSiteId, heap.heapBytes());
             case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
             case Message.SetRequestRetention setting -> record.requestRetentionSeconds = setting.seconds();

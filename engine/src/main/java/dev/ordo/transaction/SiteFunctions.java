@@ -8,6 +8,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.AdvisoryLockTable;
+import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.transaction.activity.SessionActivity;
@@ -173,6 +174,9 @@ final class SiteFunctions {
                     return VOID;
                 });
         add(
+                new SiteObjects.Function("ordo_finalize_upgrade", List.of(), Types.INT4, true),
+                (_, connection) -> finalizeUpgrade(connection));
+        add(
                 new SiteObjects.Function("ordo_set_request_retention", List.of(Types.INT4), Types.VOID, true),
                 SiteFunctions::setRequestRetention);
         addReplicaFunction("ordo_add_replica", true);
@@ -206,6 +210,18 @@ final class SiteFunctions {
                     SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + arguments[0] + "\"");
         }
         return value;
+    }
+
+    private static long finalizeUpgrade(Connection connection) {
+        int version = ClusterRecord.SUPPORTED_VERSION;
+        if (connection.site.stateMachine.getClusterVersion() < Message.FinalizeUpgrade.MIN_CLUSTER_VERSION
+                || !((Outcome.Answer) apply(new Message.FinalizeUpgrade(version), connection)).value()) {
+            throw new SqlException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "not all sites support clusterVersion=" + version)
+                    .withHint("Upgrade or remove the sites for which ordo status shows an earlier release.");
+        }
+        return version;
     }
 
     private static Object setRequestRetention(Object[] arguments, Connection connection) {

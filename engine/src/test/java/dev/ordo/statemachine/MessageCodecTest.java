@@ -36,6 +36,7 @@ class MessageCodecTest {
                 new Message.DiscardChunks(-9),
                 new Message.Lease(1_800_000_000_000L, 1, 5, -6, true, false, 0),
                 new Message.Lease(0, 1, 0, 0, false, true, 123_456_789),
+                new Message.FinalizeUpgrade(4),
                 new Message.DeclareHeap(1L << 33),
                 new Message.Barrier(),
                 new Message.WatchTable(300),

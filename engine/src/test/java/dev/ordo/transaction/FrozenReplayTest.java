@@ -98,7 +98,7 @@ class FrozenReplayTest {
     void keepsTheAllowList() throws IOException {
         assertThat(Resources.asByteSource(Resources.getResource("dev/ordo/sql/replay/replayable-functions.txt"))
                         .hash(Hashing.crc32c()))
-                .hasToString("25b3177d");
+                .hasToString("11537803");
     }
 
     @Test

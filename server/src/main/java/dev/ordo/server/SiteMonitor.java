@@ -9,6 +9,7 @@ import dev.ordo.broadcast.View;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.ClientOutcomes;
+import dev.ordo.server.status.Release;
 import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteReport;
@@ -241,7 +242,8 @@ final class SiteMonitor implements AutoCloseable {
                 rates.computeRate(outcomes.replayCount()),
                 rates.computeRate(outcomes.abortCount()),
                 outcomes.p50Millis(),
-                outcomes.p99Millis()));
+                outcomes.p99Millis(),
+                Release.VERSION));
         storeReport(localSite.id(), json);
         for (PeerStatus peer : Objects.requireNonNull(current.broadcast()).peers()) {
             network.sendMessage(peer.siteId(), PeerNetwork.REPORT_TOPIC, json);

@@ -54,7 +54,7 @@ public final class StatusCommand implements Callable<Integer> {
         output.printf(
                 "Site %d (%s) is %s, in view %d.%n%n",
                 status.id(), status.name(), status.state().getLabel(), status.view());
-        printRow(output, "ID", "NAME", "STATE", "ROLE", "APPLIED", "LAG", "RTT MS", "P99 MS", "DETAIL");
+        printRow(output, "ID", "NAME", "STATE", "ROLE", "APPLIED", "LAG", "RTT MS", "P99 MS", "RELEASE", "DETAIL");
         for (SiteStatus.Member site : status.sites()) {
             SiteReport report = site.report();
             String detail = site.relayId() == 0 ? "" : "relayed by site " + site.relayId();
@@ -68,6 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
                     site.lag(),
                     formatMillis(site.roundTripMillis()),
                     formatMillis(report == null ? 0 : report.commitP99Millis()),
+                    report == null || report.release() == null ? "-" : report.release(),
                     report == null || report.detail() == null ? detail : report.detail());
         }
         if (!status.recentViews().isEmpty()) {
@@ -77,8 +78,9 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private static void printRow(PrintWriter output, Object... cells) {
-        output.println(
-                "%3s  %-14s %-15s %-10s %12s %8s %7s %7s  %s".formatted(cells).stripTrailing());
+        output.println("%3s  %-14s %-15s %-10s %12s %8s %7s %7s  %-8s %s"
+                .formatted(cells)
+                .stripTrailing());
     }
 
     private static String getRole(SiteStatus.Member site) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientCommitsPerSecond the updates that this site's clients committed, replayed ones included
  * @param clientAbortsPerSecond their answers with 40001
  * @param commitP99Millis from the start of the request that commits an update to its outcome
+ * @param release null for 0.1.0, which does not report it
  */
 public record SiteReport(
         SiteState state,
@@ -20,4 +21,5 @@ public record SiteReport(
         double clientReplaysPerSecond,
         double clientAbortsPerSecond,
         double commitP50Millis,
-        double commitP99Millis) {}
+        double commitP99Millis,
+        @Nullable String release) {}

@@ -24,9 +24,9 @@ class StatusPageTest {
     void showsSitesAndKeepsRowKeysAsText(@TempDir Path directory) throws Exception {
         assumeTrue(Files.isExecutable(CHROMIUM), CHROMIUM + " is not installed");
         SiteConfiguration configuration = new TestSites(directory, 1, Map.of()).getConfiguration(1);
-        SiteReport localReport = new SiteReport(SiteState.ACTIVE, null, 3, 500, 20_000, 4_000, 2, 100, 131);
+        SiteReport localReport = new SiteReport(SiteState.ACTIVE, null, 3, 500, 20_000, 4_000, 2, 100, 131, "0.2.0");
         SiteReport failedReport =
-                new SiteReport(SiteState.DISK_FAILED, "No space left on device", 0, 0, 300, 0, 0, 0, 0);
+                new SiteReport(SiteState.DISK_FAILED, "No space left on device", 0, 0, 300, 0, 0, 0, 0, null);
         SiteStatus status = new SiteStatus(
                 1,
                 "north",
