@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -29,6 +30,9 @@ public final class BulkLoader implements AutoCloseable {
     private static final int SAMPLE_INTERVAL_ROWS = 4096;
     /** A merge writes about this many bytes of keys and values to each file. */
     private static final long MERGED_FILE_BYTES = 96 << 20;
+
+    /** For smaller rows ZSTD saves only a few bytes each, and takes five times as long as LZ4 to decode a block. */
+    private static final int MIN_ZSTD_ROW_BYTES = 48;
 
     private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
@@ -49,7 +53,7 @@ public final class BulkLoader implements AutoCloseable {
     }
 
     /** A sorted file. The samples are its first key and then keys at regular intervals. */
-    private record Run(Path file, List<byte[]> sampleKeys, byte[] lastKey, long sizeBytes) {
+    private record Run(Path file, List<byte[]> sampleKeys, byte[] lastKey, long sizeBytes, int rowCount) {
         byte[] getFirstKey() {
             return sampleKeys.getFirst();
         }
@@ -59,7 +63,8 @@ public final class BulkLoader implements AutoCloseable {
     private record MergeSource(byte[] key, SstFileReaderIterator iterator) {}
 
     private final RocksResources resources = new RocksResources();
-    private final Options options;
+    private final Options lz4Options;
+    private final Options zstdOptions;
     private final EnvOptions environmentOptions;
     private final Path workDirectory;
     private final long seqno;
@@ -74,7 +79,12 @@ public final class BulkLoader implements AutoCloseable {
     public BulkLoader(Path workDirectory, long seqno) {
         this.workDirectory = workDirectory;
         this.seqno = seqno;
-        this.options = resources.register(new Options(
+        this.lz4Options = resources.register(new Options(
+                resources.createDatabaseOptions(),
+                resources
+                        .createRowOptions(StoreFiles.OFFLINE_OPTIONS)
+                        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)));
+        this.zstdOptions = resources.register(new Options(
                 resources.createDatabaseOptions(), resources.createImportOptions(StoreFiles.OFFLINE_OPTIONS)));
         this.environmentOptions = resources.register(new EnvOptions()).setBytesPerSync(1 << 20);
     }
@@ -86,17 +96,18 @@ public final class BulkLoader implements AutoCloseable {
         }
         rows.sort(Comparator.comparing(Row::key, KEY_ORDER));
         List<byte[]> sampleKeys = new ArrayList<>();
-        long sizeBytes = 0;
-        try (TableWriter writer = new TableWriter()) {
+        long sizeBytes = rows.stream()
+                .mapToLong(row -> (long) row.key().length + row.value().length)
+                .sum();
+        try (TableWriter writer = new TableWriter(sizeBytes / rows.size())) {
             for (int index = 0; index < rows.size(); index++) {
                 Row row = rows.get(index);
                 writer.append(row.key(), RowFormat.encode(row.value(), seqno));
-                sizeBytes += row.key().length + row.value().length;
                 if (index % SAMPLE_INTERVAL_ROWS == 0) {
                     sampleKeys.add(row.key());
                 }
             }
-            runs.add(new Run(writer.finish(), sampleKeys, rows.getLast().key(), sizeBytes));
+            runs.add(new Run(writer.finish(), sampleKeys, rows.getLast().key(), sizeBytes, rows.size()));
         } catch (RocksDBException e) {
             throw createFailure(e);
         }
@@ -130,6 +141,8 @@ public final class BulkLoader implements AutoCloseable {
                 .sorted(KEY_ORDER)
                 .toList();
         long sizeBytes = overlapping.stream().mapToLong(Run::sizeBytes).sum();
+        long meanRowBytes =
+                sizeBytes / overlapping.stream().mapToLong(Run::rowCount).sum();
         int partCount = Math.clamp(Math.ceilDiv(sizeBytes, MERGED_FILE_BYTES), 1, samples.size());
         List<byte[]> starts = new ArrayList<>();
         for (int part = 0; part < partCount; part++) {
@@ -142,7 +155,7 @@ public final class BulkLoader implements AutoCloseable {
         try (RocksResources readerResources = new RocksResources()) {
             List<SstFileReader> readers = new ArrayList<>();
             for (Run run : overlapping) {
-                readers.add(readerResources.register(new SstFileReader(options)));
+                readers.add(readerResources.register(new SstFileReader(zstdOptions)));
                 readers.getLast().open(run.file().toString());
             }
             // A failure is collected, not thrown: the readers must stay open until every part has ended.
@@ -153,7 +166,10 @@ public final class BulkLoader implements AutoCloseable {
                     .<Path>mapMulti((part, output) -> {
                         try {
                             output.accept(mergePart(
-                                    readers, starts.get(part), part + 1 < starts.size() ? starts.get(part + 1) : null));
+                                    readers,
+                                    starts.get(part),
+                                    part + 1 < starts.size() ? starts.get(part + 1) : null,
+                                    meanRowBytes));
                         } catch (RuntimeException e) {
                             failures.add(e);
                         }
@@ -171,9 +187,9 @@ public final class BulkLoader implements AutoCloseable {
         return files;
     }
 
-    private Path mergePart(List<SstFileReader> readers, byte[] from, byte @Nullable [] to) {
+    private Path mergePart(List<SstFileReader> readers, byte[] from, byte @Nullable [] to, long meanRowBytes) {
         try (RocksResources iterators = new RocksResources();
-                TableWriter writer = new TableWriter()) {
+                TableWriter writer = new TableWriter(meanRowBytes)) {
             ReadOptions readOptions = iterators.register(new ReadOptions()).setFillCache(false);
             PriorityQueue<MergeSource> sources = new PriorityQueue<>(Comparator.comparing(MergeSource::key, KEY_ORDER));
             for (SstFileReader reader : readers) {
@@ -217,8 +233,13 @@ public final class BulkLoader implements AutoCloseable {
     /** Writes one table file from rows in key order. */
     private final class TableWriter implements AutoCloseable {
         private final Path file = workDirectory.resolve(fileCount.incrementAndGet() + ".sst");
-        private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
+        private final SstFileWriter writer;
         private byte @Nullable [] previousKey;
+
+        TableWriter(long meanRowBytes) {
+            writer =
+                    new SstFileWriter(environmentOptions, meanRowBytes < MIN_ZSTD_ROW_BYTES ? lz4Options : zstdOptions);
+        }
 
         void append(byte[] key, byte[] encodedValue) throws RocksDBException {
             if (previousKey == null) {
