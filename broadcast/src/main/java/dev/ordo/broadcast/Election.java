@@ -62,6 +62,8 @@ final class Election {
     /** The last view whose sequencer this site has known, or the view in which it started. */
     private long decidedView;
 
+    private long congestionNanos;
+    private long congestionCheckNanos;
     private int previousRank;
     private long randomDelayNanos;
     private @Nullable Handover handover;
@@ -295,6 +297,7 @@ final class Election {
 
     /** Campaigns or resigns when it is time to. */
     void runTimers(boolean isEligible, long placementCostMillis) {
+        trackCongestion();
         if (role != Role.SEQUENCER
                 || log.isMajority(peers.selectWithSelf(
                         peer -> peer.isConnected && peer.getStanding().isVoting()))) {
@@ -334,8 +337,24 @@ final class Election {
 
     /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */
     private boolean isSuspected(Peer peer) {
-        return !peer.isResponsive()
-                && log.isMajority(peers.selectWithSelf(other -> other.isPrompt() && other.isResponsive()));
+        return !peer.isResponsive() && congestionNanos == 0 && isMajorityPrompt();
+    }
+
+    /** Returns whether a majority's links have been slow lately, so that no site's links can be judged. */
+    boolean isCongested() {
+        return congestionNanos > 0;
+    }
+
+    private boolean isMajorityPrompt() {
+        return log.isMajority(peers.selectWithSelf(peer -> peer.isPrompt() && peer.isResponsive()));
+    }
+
+    /** Queues drain at different times, so no peer is suspected for as long as a connected majority was late. */
+    private void trackCongestion() {
+        boolean isCongested = !isMajorityPrompt() && log.isMajority(peers.selectWithSelf(peer -> site.isRecent(peer.heardDirectlyNanos)));
+        long elapsedNanos = Math.min(site.getNanosSince(congestionCheckNanos), site.failureTimeoutNanos);
+        congestionCheckNanos = site.getNowNanos();
+        congestionNanos = Math.clamp(congestionNanos + (isCongested ? elapsedNanos : -elapsedNanos), 0, 3 * site.failureTimeoutNanos);
     }
 
     private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {

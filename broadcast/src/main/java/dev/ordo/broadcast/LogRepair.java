@@ -14,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 final class LogRepair {
     private static final int MAX_PENDING_RANGES = 32;
 
+    /** The initial size of the pending ranges on a congested network, where a full pipeline would outlast every timeout. */
+    private static final int MIN_WINDOW_BYTES = 16 << 10;
+
     /** An inclusive range of requested seqnos, with the response once it has arrived. */
     private static final class Range {
         final long lastSeqno;
+        final long requestedNanos;
 
         @Nullable
         LogResponse response;
 
-        Range(long lastSeqno) {
+        Range(long lastSeqno, long requestedNanos) {
+            this.requestedNanos = requestedNanos;
             this.lastSeqno = lastSeqno;
         }
     }
@@ -49,6 +54,10 @@ final class LogRepair {
 
     private long repeatedNanos;
     private long meanEntryBytes = 1024;
+    /** Limits the estimated size of the pending ranges. */
+    private long windowBytes;
+
+    private boolean hasTimedOut;
     /** Whether the unstable entries did not match the last source's log, and have to be fetched again. */
     private boolean isTailUnmatched;
     /** When this site last needed no source, or had one. */
@@ -89,6 +98,7 @@ final class LogRepair {
                 repeatOvertakenRequests(currentSource);
                 return;
             }
+            hasTimedOut = canServe(currentSource) && !site.isRecent(Math.max(progressNanos, responseNanos));
             avoid(currentSource);
         }
         LogPosition lastPosition = log.getLastPosition();
@@ -100,7 +110,7 @@ final class LogRepair {
         long maxLagNanos =
                 (isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4) + site.queueDelay.getNanos();
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
-            startRepair();
+            startRepair(isCongested || site.queueDelay.isCongested());
         } else {
             repairableNanos = site.getNowNanos();
         }
@@ -123,6 +133,8 @@ final class LogRepair {
             byteCount += entry.estimateBytes();
         }
         meanEntryBytes = byteCount / entries.size();
+        boolean isTimely = site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 4;
+        windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
         requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, 2);
     }
 
@@ -158,7 +170,7 @@ final class LogRepair {
             cancel();
             return true;
         }
-        while (ranges.size() < MAX_PENDING_RANGES && nextSeqno <= goalSeqno) {
+        while (ranges.size() < MAX_PENDING_RANGES && nextSeqno <= goalSeqno && (ranges.isEmpty() || (nextSeqno - ranges.firstKey()) * meanEntryBytes < windowBytes)) {
             long lastSeqno = Math.min(goalSeqno, nextSeqno + getRangeLength() - 1);
             requestRanges(currentSource, nextSeqno, lastSeqno, 1);
             nextSeqno = lastSeqno + 1;
@@ -195,7 +207,7 @@ final class LogRepair {
         // A full pipeline itself delays the echoes at a site that has just started, and is costly to request again.
         return isDoubtful
                 && ranges.size() < MAX_PENDING_RANGES
-                && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos()
+                && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos() + site.queueDelay.getNanos()
                 && peers.select(peer -> canServe(peer) && peer.isPrompt() && !target.isAfter(peer.lastPosition))
                         != SiteSet.EMPTY;
     }
@@ -215,7 +227,7 @@ final class LogRepair {
         return bestPosition;
     }
 
-    private void startRepair() {
+    private void startRepair(boolean isCongested) {
         Peer bestPeer = null;
         long bestCostNanos = Long.MAX_VALUE;
         boolean isRetained = false;
@@ -246,6 +258,8 @@ final class LogRepair {
         }
         if (bestPeer != null) {
             source = bestPeer;
+            windowBytes = isCongested || hasTimedOut || !bestPeer.isPrompt() ? MIN_WINDOW_BYTES : Integer.MAX_VALUE;
+            hasTimedOut = false;
             nextSeqno = getFirstNeededSeqno(bestPeer);
             goalSeqno = bestPeer.lastPosition.seqno();
             progressNanos = site.getNowNanos();
@@ -273,7 +287,7 @@ final class LogRepair {
 
     /** Returns how many entries should fill three quarters of a response, so that the pending ranges exceed an origin's window. */
     private long getRangeLength() {
-        return Math.ceilDiv(3L * site.settings.getMaxBatchBytes(), 4 * meanEntryBytes);
+        return Math.ceilDiv(3 * Math.min(site.settings.getMaxBatchBytes(), windowBytes), 4 * meanEntryBytes);
     }
 
     /** Requests an inclusive range, which may be empty, in at most {@code partCount} parts. */
@@ -282,7 +296,7 @@ final class LogRepair {
         long partLength = Math.max(getRangeLength(), Math.ceilDiv(lastSeqno - firstSeqno + 1, affordablePartCount));
         for (long seqno = firstSeqno; seqno <= lastSeqno; seqno += partLength) {
             long partLastSeqno = Math.min(lastSeqno, seqno + partLength - 1);
-            ranges.put(seqno, new Range(partLastSeqno));
+            ranges.put(seqno, new Range(partLastSeqno, site.getNowNanos()));
             peers.send(peer, Channel.CONTROL, new LogRequest(seqno, partLastSeqno));
         }
     }

@@ -60,7 +60,7 @@ final class Peers {
     }
 
     long getHeardSites() {
-        return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < linkTimeoutNanos);
+        return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos());
     }
 
     /** Returns the round trips by site id, as in {@link SiteReport#roundTripMicros}. */
@@ -168,12 +168,19 @@ final class Peers {
         network.send(relaySiteId, channel, encode(relayed));
     }
 
+    private long getLinkTimeoutNanos() {
+        return linkTimeoutNanos + site.queueDelay.getNanos() / 4;
+    }
+
     private boolean hasFreshReport(Peer peer) {
         return site.getNanosSince(peer.reportNanos) < linkTimeoutNanos;
     }
 
     private boolean isDirectRouteConfirmed(Peer peer) {
-        return hasFreshReport(peer) && peer.report.hears(site.id);
+        // A growing queue spreads the heartbeats out, while other frames keep arriving. A relay would double the load.
+        boolean isReportQueued = site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos()
+                && site.getNanosSince(peer.reportNanos) < 2 * site.failureTimeoutNanos;
+        return (hasFreshReport(peer) || isReportQueued) && peer.report.hears(site.id);
     }
 
     private boolean canRelay(Peer neighbor) {

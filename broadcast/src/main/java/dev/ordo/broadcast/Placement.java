@@ -71,7 +71,7 @@ final class Placement {
         } else if (disk.isStalled()) {
             handOver(View.Reason.DISK_STALLED);
         }
-        if (election.getRole() != Role.SEQUENCER || election.hasSufficientLinks() || !election.hasWellConnectedPeer()) {
+        if (election.getRole() != Role.SEQUENCER || election.hasSufficientLinks() || !election.hasWellConnectedPeer() || election.isCongested()) {
             wellConnectedNanos = site.getNowNanos();
         } else if (!site.isRecent(wellConnectedNanos)) {
             handOver(View.Reason.PLACEMENT);
@@ -114,6 +114,7 @@ final class Placement {
         Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
         long costNanos = computeCostNanos(site.id, 0);
         if (successor == null
+                || site.queueDelay.isCongested()
                 || computeCostNanos(successor.id, 0) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
             wellPlacedNanos = site.getNowNanos();
         } else if (site.getNanosSince(wellPlacedNanos) >= HYSTERESIS_TIMEOUTS * site.failureTimeoutNanos) {

@@ -26,10 +26,14 @@ final class QueueDelay {
         return delayNanos;
     }
 
-    /** Forgets the minimum, and the payloads that were sent so far, because the sequencer has changed. */
+    boolean isCongested() {
+        return delayNanos > toleranceNanos;
+    }
+
+    /** Lets the minimum rise, and ignores the payloads that were sent so far, because the sequencer has changed. */
     void resetBase(long nowNanos) {
         resetNanos = nowNanos;
-        baseLatencyNanos = Long.MAX_VALUE;
+        baseLatencyNanos = Math.min(baseLatencyNanos, Long.MAX_VALUE / 2) + sampleNanos;
         sampleMinimumNanos = Long.MAX_VALUE;
     }
 

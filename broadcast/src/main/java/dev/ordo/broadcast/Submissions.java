@@ -136,7 +136,8 @@ final class Submissions {
             progressNanos = site.getNowNanos();
             timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
             // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
-            List<Payload> payloads = timeoutCount == 1 ? List.of(unorderedPayloads.getLast()) : unorderedPayloads;
+            boolean mayBeQueued = timeoutCount < MAX_BACKOFF_FACTOR && (timeoutCount == 1 || site.queueDelay.isCongested());
+            List<Payload> payloads = mayBeQueued && !unorderedPayloads.isEmpty() ? List.of(unorderedPayloads.getLast()) : unorderedPayloads;
             site.resubmittedPayloadCount += payloads.size();
             payloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
         }

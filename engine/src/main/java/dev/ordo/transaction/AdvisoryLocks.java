@@ -166,7 +166,7 @@ final class AdvisoryLocks {
 
     private void checkConnected(Lock lock) {
         site.lease
-                .awaitUsable(false, site.scheduler.getNanoTime() + Submitter.DEFAULT_TIMEOUT_NANOS)
+                .awaitUsable(false, site.scheduler.getNanoTime() + site.timeouts.submissionNanos())
                 .join();
         if (!site.lease.isCurrent()) {
             throw Futures.createUnreachableError()

@@ -1,5 +1,7 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.commit.SendQueue;
+import dev.ordo.coordinator.commit.TrafficClass;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.statemachine.Message;
@@ -13,8 +15,11 @@ import java.util.function.Consumer;
  * runs on the scheduler.
  */
 final class ChunkSender {
-    /** A chunk is sent only while the site's pending payloads are below this size. */
+    /** A chunk is sent only while the site's pending bulk data is below this size. */
     private static final long MAX_PENDING_BYTES = 2 << 20;
+
+    /** No more than this, or than is in flight, waits for the congestion window, so that no chunk times out there. */
+    private static final long MAX_QUEUED_BYTES = 192 << 10;
 
     private static final double MAX_WRITE_PRESSURE = 0.5;
     private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -52,7 +57,9 @@ final class ChunkSender {
             listener.accept(false);
             return;
         }
-        if (site.submitter.getPendingByteCount() >= MAX_PENDING_BYTES
+        SendQueue queue = site.submitter.getQueue(TrafficClass.BULK);
+        if (queue.getPendingBytes() >= MAX_PENDING_BYTES
+                || queue.getQueuedBytes() > Math.max(MAX_QUEUED_BYTES, queue.getPendingBytes() / 2)
                 || site.store.getWritePressure() >= MAX_WRITE_PRESSURE
                 || !site.lease.isCurrent()) {
             site.scheduler.schedule(this::sendNextChunk, RETRY_NANOS);
@@ -61,7 +68,7 @@ final class ChunkSender {
         lastSendNanos = nowNanos;
         Message chunk = new Message.Chunk(groupId, sentCount, chunks.set(sentCount, SENT_CHUNK));
         Futures.whenDone(
-                site.submitter.submit(MessageCodec.encodeMessage(chunk), CHUNK_TIMEOUT_NANOS),
+                site.submitter.submit(chunk, CHUNK_TIMEOUT_NANOS, null),
                 delivery -> hasFailed |= !(delivery instanceof Submitter.Applied));
         if (++sentCount == chunks.size()) {
             listener.accept(true);

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes an update transaction from its COMMIT to the answer: early abort, admission, submission, outcome. */
 final class Committer {
-    /** From the client's request to its last possible answer. Waits before the submission end earlier by a timeout. */
-    private static final long ANSWER_TIMEOUT_NANOS = Submitter.DEFAULT_TIMEOUT_NANOS + Submitter.MIN_TIMEOUT_NANOS;
-
     /** Applying a large transaction takes time, so its timeout grows by this much for each chunk. */
     private static final long TIMEOUT_NANOS_PER_CHUNK = TimeUnit.MILLISECONDS.toNanos(30);
 
@@ -45,7 +42,7 @@ final class Committer {
             Connection connection,
             ReadGate gate) {
         CompletableFuture<Void> leaseWait =
-                site.lease.awaitUsable(false, gate.getAnswerStartNanos() + Submitter.DEFAULT_TIMEOUT_NANOS);
+                site.lease.awaitUsable(false, gate.getAnswerStartNanos() + site.timeouts.submissionNanos());
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
             throw gate.createRefusal(true);
         }
@@ -114,7 +111,6 @@ final class Committer {
         final List<byte[]> chunks;
         final boolean hasPendingWrites;
         long deadlineNanos;
-        long submitNanos;
 
         PendingCommit(
                 RecordingTransaction transaction,
@@ -131,7 +127,7 @@ final class Committer {
             this.gate = gate;
             this.message = message;
             this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
-            this.deadlineNanos = gate.getAnswerStartNanos() + ANSWER_TIMEOUT_NANOS;
+            this.deadlineNanos = gate.getAnswerStartNanos() + site.timeouts.getAnswerNanos();
         }
 
         void abortEarly(Outcome.Conflict conflict) {
@@ -167,25 +163,20 @@ final class Committer {
                 sendChunks();
                 return;
             }
-            submitNanos = site.scheduler.getNanoTime();
-            long timeoutNanos = Math.max(Submitter.MIN_TIMEOUT_NANOS, deadlineNanos - submitNanos);
+            long timeoutNanos = deadlineNanos - site.scheduler.getNanoTime();
             Futures.whenDone(submitCommit(timeoutNanos), this::handleDelivery, this::handleInternalError);
         }
 
         private CompletableFuture<Submitter.Delivery> submitCommit(long timeoutNanos) {
-            CompletableFuture<Submitter.Delivery> delivery =
-                    site.submitter.submit(MessageCodec.encodeMessage(message), timeoutNanos);
             // A client that attaches elsewhere after this point waits for that site's periodic report instead.
-            if (site.attachments.isAttachedElsewhere(client)
-                    && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION) {
-                site.submitter.send(new Message.RequestProgress());
-            }
-            return delivery;
+            boolean needsProgress = site.attachments.isAttachedElsewhere(client)
+                    && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
+            return site.submitter.submit(message, timeoutNanos, needsProgress ? new Message.RequestProgress() : null);
         }
 
         private void sendChunks() {
             long groupId = message.chunkGroupId();
-            long timeoutNanos = Submitter.DEFAULT_TIMEOUT_NANOS + chunks.size() * TIMEOUT_NANOS_PER_CHUNK;
+            long timeoutNanos = site.timeouts.submissionNanos() + chunks.size() * TIMEOUT_NANOS_PER_CHUNK;
             ChunkSender sender = new ChunkSender(site, groupId, chunks, isSent -> {
                 if (!isSent) {
                     discardChunks(groupId);
@@ -209,21 +200,13 @@ final class Committer {
         private void handleDelivery(Submitter.Delivery delivery) {
             switch (delivery) {
                 case Submitter.Applied applied -> {
-                    if (!chunks.isEmpty()) {
-                        site.admission.handleAbandonedCommit();
-                    } else {
-                        site.admission.handleAppliedCommit(site.scheduler.getNanoTime() - submitNanos);
-                    }
+                    site.admission.endCommit();
                     releaseResources();
                     handleOutcome(applied.seqno(), applied.outcome());
                 }
                 case Submitter.Dropped _ -> abandon(createDroppedError());
-                case Submitter.TimedOut _ -> {
-                    if (site.cluster.hasMajority()) {
-                        site.admission.handleCongestionTimeout(site.scheduler.getNanoTime());
-                    }
-                    abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
-                }
+                case Submitter.Rejected _ -> abandon(site.cluster.hasMajority() ? site.admission.createRefusal("its congestion window stayed full") : gate.createRefusal(true));
+                case Submitter.TimedOut _ -> abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
             }
         }
 
@@ -269,7 +252,7 @@ final class Committer {
         }
 
         private void abandon(SqlException error) {
-            site.admission.handleAbandonedCommit();
+            site.admission.endCommit();
             releaseResources();
             future.completeExceptionally(error);
         }

@@ -295,6 +295,7 @@ public final class Engine implements AutoCloseable {
                     originSites.set(entry.getOriginId());
                 }
             }
+            site.admission.handlePublished(entry.getOriginId(), messages.size());
             if (isRemote(entry)) {
                 discardEntry(entry);
             } else {
@@ -362,7 +363,7 @@ public final class Engine implements AutoCloseable {
         site.heapLimit.tick();
         site.attachments.tick(nowNanos);
         site.replicas.tick(site.lease.isCurrent(), nowNanos);
-        site.admission.tick(site.lease.isUsable(), nowNanos);
+        site.admission.tick(nowNanos);
         site.claims.tick(nowNanos);
         site.turns.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);

@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.Timeouts;
 /**
  * The local settings of an {@link Engine}. None of them affects the replicated state.
  *
@@ -8,14 +9,22 @@ package dev.ordo.transaction;
  * @param isOracleEnabled whether certified transactions are replayed too, and a different result halts the site. It
  *     finds incomplete read sets and nondeterminism. Off by default because it multiplies the cost of the apply stage;
  *     tests turn it on (journal/replay.md)
+ * @param initialWindowBytes the least congestion window while there is no sign of congestion
  */
-public record EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled) {
+public record EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled, long initialWindowBytes, Timeouts timeouts) {
+    public static final long DEFAULT_INITIAL_WINDOW_BYTES = 128 << 10;
+
+    /** Uses the default congestion window and timeouts. */
+    public EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled) {
+        this(siteId, batchIntervalNanos, isEarlyAbortEnabled, isOracleEnabled, DEFAULT_INITIAL_WINDOW_BYTES, Timeouts.DEFAULT);
+    }
+
     /** Returns the default settings. */
     public static EngineConfig createDefault(int siteId) {
         return new EngineConfig(siteId, 1_000_000, true, false);
     }
 
     public EngineConfig withOracle() {
-        return new EngineConfig(siteId, batchIntervalNanos, isEarlyAbortEnabled, true);
+        return new EngineConfig(siteId, batchIntervalNanos, isEarlyAbortEnabled, true, initialWindowBytes, timeouts);
     }
 }

@@ -30,7 +30,7 @@ final class ReadGate {
             return Futures.DONE;
         }
         long startNanos = getAnswerStartNanos();
-        long deadlineNanos = startNanos + Submitter.DEFAULT_TIMEOUT_NANOS;
+        long deadlineNanos = startNanos + site.timeouts.submissionNanos();
         CompletableFuture<Void> leaseWait = site.lease.awaitUsable(mayAnswerStale(options), deadlineNanos);
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
             return Futures.DONE;

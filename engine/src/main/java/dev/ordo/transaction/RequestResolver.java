@@ -32,7 +32,7 @@ final class RequestResolver {
         this.site = connection.site;
         this.client = connection.client;
         this.requester = connection.getLocalClient();
-        this.deadlineNanos = site.scheduler.getNanoTime() + Submitter.DEFAULT_TIMEOUT_NANOS;
+        this.deadlineNanos = site.scheduler.getNanoTime() + site.timeouts.submissionNanos();
     }
 
     /**
@@ -68,7 +68,7 @@ final class RequestResolver {
                         }
                     }
                     // After a long pause of this process, a row may have expired between the snapshot and the messages.
-                    if (site.scheduler.getNanoTime() - deadlineNanos > Submitter.DEFAULT_TIMEOUT_NANOS) {
+                    if (site.scheduler.getNanoTime() - deadlineNanos > site.timeouts.submissionNanos()) {
                         throw Futures.createUnreachableError();
                     }
                     return CompletableFuture.completedFuture(false);

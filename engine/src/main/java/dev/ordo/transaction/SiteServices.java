@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.RowIds;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 /** The components of one site's engine, wired together. */
 final class SiteServices {
     final EngineConfig config;
+    final Timeouts timeouts;
     final Store store;
     final Cluster cluster;
     final Scheduler scheduler;
@@ -90,6 +92,7 @@ final class SiteServices {
             RandomGenerator random,
             List<SiteFunction> extraFunctions) {
         this.config = config;
+        this.timeouts = config.timeouts();
         this.store = store;
         this.cluster = cluster;
         this.scheduler = scheduler;
@@ -99,12 +102,12 @@ final class SiteServices {
         catalogStore = sqlEngine.getCatalogStore();
         stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
         stateMachine.getLocks().setTicketListener(ticket -> LockSupport.unpark(lockWaitersByTicket.get(ticket)));
-        submitter = new Submitter(cluster, scheduler, config.batchIntervalNanos(), random.nextLong());
+        submitter = new Submitter(cluster, scheduler, timeouts, config.batchIntervalNanos(), random.nextLong());
         digests = new DigestMonitor(config.siteId(), cluster);
-        lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, submitter, digests, rowIds);
+        lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, timeouts, submitter, digests, rowIds);
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
-        admission = new AdmissionControl(store, progress, scheduler, submitter, counters);
+        admission = new AdmissionControl(config.siteId(), store, progress, scheduler, submitter, counters, config.initialWindowBytes());
         claims = new Claims(config.siteId(), scheduler);
         turns = new Turns(config.siteId(), scheduler, submitter);
         earlyAbort = new EarlyAbort(store, stateMachine, turns);

@@ -149,8 +149,9 @@ class ContentionTest {
                 long startNanos = cluster.getNanoTime();
                 try {
                     clients.get(siteIndex).execute("UPDATE counters SET value = value + 1 WHERE id = 1");
-                    Futures.whenDone(clients.get(siteIndex).startCommit(), _ -> {
-                        results.commitCounts[siteIndex] += cluster.getNanoTime() <= endNanos ? 1 : 0;
+                    var _ = clients.get(siteIndex).startCommit().whenComplete((_, failure) -> {
+                        results.refusalCounts[siteIndex] += failure == null ? 0 : 1;
+                        results.commitCounts[siteIndex] += failure == null && cluster.getNanoTime() <= endNanos ? 1 : 0;
                         results.maxLatencyNanos[siteIndex] =
                                 Math.max(results.maxLatencyNanos[siteIndex], cluster.getNanoTime() - startNanos);
                     });

@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import dev.ordo.coordinator.Timeouts;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.Broadcast;
@@ -228,7 +229,7 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.getSiteId(),
                 configuration.get(Setting.BATCH_INTERVAL).toNanos(),
                 configuration.get(Setting.EARLY_ABORT),
-                configuration.get(Setting.REPLAY_ORACLE));
+                configuration.get(Setting.REPLAY_ORACLE), configuration.get(Setting.INITIAL_WINDOW), Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()));
     }
 
     private static BroadcastSettings createBroadcastSettings(SiteConfiguration configuration) {

@@ -1,5 +1,8 @@
 package dev.ordo.simulation;
 
+import java.util.function.Consumer;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.sql.auth.ScramVerifier;
 import static dev.ordo.simulation.EventLoop.SECOND;
 
 import dev.ordo.broadcast.BroadcastStatus;
@@ -20,6 +23,15 @@ import java.util.List;
 final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     /** A store that nobody writes. */
     record StoreCheckpoint(MemoryStore store) implements Application.Checkpoint {
+        private static final String PASSWORD_VERIFIER =
+                ScramVerifier.create("password", new byte[ScramVerifier.SALT_BYTES]).format();
+
+        static StoreCheckpoint createFounding(Configuration configuration) {
+            MemoryStore store = new MemoryStore();
+            Engine.createFoundingState(store, configuration, PASSWORD_VERIFIER);
+            return new StoreCheckpoint(store);
+        }
+
         @Override
         public OrderState getOrderState() {
             try (Snapshot snapshot = store.acquireSnapshot()) {
@@ -34,7 +46,7 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
 
     private final SimulatedCluster cluster;
     private final SiteProcess process;
-    private final HistoryChecker checker;
+    private final Consumer<DecodedEntry> applyListener;
     private final MemoryStore store;
     private final long wallClockSkewMicros;
     private final ArrayDeque<DecodedEntry> optimisticEntries = new ArrayDeque<>();
@@ -42,12 +54,12 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     EngineReplica(
             SimulatedCluster cluster,
             SiteProcess process,
-            HistoryChecker checker,
+            Consumer<DecodedEntry> applyListener,
             EngineConfig config,
             StoreCheckpoint checkpoint) {
         this.cluster = cluster;
         this.process = process;
-        this.checker = checker;
+        this.applyListener = applyListener;
         this.store = checkpoint.store().copyAt(checkpoint.store().getPublishedSeqno());
         this.wallClockSkewMicros = cluster.loop.random.nextLong(-60 * SECOND, 60 * SECOND) / 1000;
         this.engine = new Engine(config, store, this, this, cluster.loop.random.split(), List.of());
@@ -68,7 +80,7 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     public void applyNext() {
         DecodedEntry entry = optimisticEntries.removeFirst();
         engine.applyEntry(entry);
-        checker.recordApplied(process.site.id, entry);
+        applyListener.accept(entry);
     }
 
     @Override

@@ -11,6 +11,11 @@ final class SimulatedNetwork {
     /** An impaired link drops the frames that would wait longer than this. */
     private static final long MAX_QUEUE_NANOS = EventLoop.SECOND;
 
+    /** The headers of IPv4, UDP, the datagram's encryption and its fragment. Frames of one instant share a packet. */
+    private static final int PACKET_HEADER_BYTES = 66;
+
+    private static final int PACKET_DATA_BYTES = 1193;
+
     private record Impairment(long extraDelayNanos, long bytesPerSecond, long endNanos) {}
 
     /** The chance that a frame is lost. */
@@ -39,6 +44,9 @@ final class SimulatedNetwork {
     private final Impairment[] impairments = new Impairment[MAX_SITE_COUNT + 1];
 
     private final long[][] queueEndNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
+
+    private final long[] uplinkBytesPerSecond = new long[MAX_SITE_COUNT + 1];
+    private final long[] uplinkQueueEndNanos = new long[MAX_SITE_COUNT + 1];
 
     SimulatedNetwork(EventLoop loop) {
         this.loop = loop;
@@ -76,6 +84,11 @@ final class SimulatedNetwork {
         impairments[siteId] = new Impairment(extraDelayNanos, bytesPerSecond, loop.getNowNanos() + durationNanos);
     }
 
+    /** Passes all that the site sends, with packet headers, through one unbounded queue. 0 removes the cap. */
+    void capUplink(int siteId, long bytesPerSecond) {
+        uplinkBytesPerSecond[siteId] = bytesPerSecond;
+    }
+
     void isolate(int siteId) {
         for (int otherId = 1; otherId <= MAX_SITE_COUNT; otherId++) {
             cut(siteId, otherId);
@@ -110,7 +123,9 @@ final class SimulatedNetwork {
     /** Runs {@code arrival} once for each copy of the frame that arrives. */
     void transmit(int sourceId, int destinationId, Channel channel, byte[] frame, Runnable arrival) {
         loop.addToDigest(Arrays.hashCode(frame));
+        long wireBytes = frame.length + (long) frame.length * PACKET_HEADER_BYTES / PACKET_DATA_BYTES;
         if (lastTransmissionNanos[sourceId][destinationId] != loop.getNowNanos()) {
+            wireBytes += PACKET_HEADER_BYTES;
             lastTransmissionNanos[sourceId][destinationId] = loop.getNowNanos();
             transmissionCounts[sourceId][destinationId]++;
         }
@@ -118,6 +133,11 @@ final class SimulatedNetwork {
             return;
         }
         long baseNanos = delayNanos[sourceId][destinationId];
+        if (uplinkBytesPerSecond[sourceId] != 0) {
+            uplinkQueueEndNanos[sourceId] = Math.max(uplinkQueueEndNanos[sourceId], loop.getNowNanos())
+                    + wireBytes * EventLoop.SECOND / uplinkBytesPerSecond[sourceId];
+            baseNanos += uplinkQueueEndNanos[sourceId] - loop.getNowNanos();
+        }
         Impairment impairment = findImpairment(sourceId, destinationId);
         if (impairment != null) {
             long queueNanos = computeQueueNanos(sourceId, destinationId, frame, impairment.bytesPerSecond());

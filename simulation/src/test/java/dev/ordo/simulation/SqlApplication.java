@@ -12,9 +12,6 @@ import java.util.List;
 
 /** The whole database: an {@link EngineReplica} at each site, and {@link SqlClient}s that move between the sites. */
 final class SqlApplication implements Application {
-    private static final String PASSWORD_VERIFIER =
-            ScramVerifier.create("password", new byte[ScramVerifier.SALT_BYTES]).format();
-
     final HistoryChecker checker;
 
     private final SimulatedCluster cluster;
@@ -40,16 +37,14 @@ final class SqlApplication implements Application {
 
     @Override
     public Checkpoint createFoundingCheckpoint(Configuration configuration) {
-        MemoryStore store = new MemoryStore();
-        Engine.createFoundingState(store, configuration, PASSWORD_VERIFIER);
-        return new EngineReplica.StoreCheckpoint(store);
+        return EngineReplica.StoreCheckpoint.createFounding(configuration);
     }
 
     @Override
     public Replica startReplica(SiteProcess process, Checkpoint checkpoint) {
         EngineConfig config =
                 new EngineConfig(process.site.id, batchIntervalNanos, isEarlyAbortEnabled, isOracleEnabled);
-        return new EngineReplica(cluster, process, checker, config, (EngineReplica.StoreCheckpoint) checkpoint);
+        return new EngineReplica(cluster, process, entry -> checker.recordApplied(process.site.id, entry), config, (EngineReplica.StoreCheckpoint) checkpoint);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.ordo.coordinator.commit;
 
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
@@ -11,24 +12,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches this site's messages into payloads, and tells each sender what became of its message, within a timeout.
- * {@link #submit} is thread-safe; the other methods run on the scheduler, where the futures complete. Batches may be
+ * Batches this site's messages into payloads within a congestion window, and tells each sender what became of its
+ * message, within a timeout. A message is queued, then in flight, and then has one {@link Delivery}.
+ *
+ * <p>{@link #submit} is thread-safe; the other methods run on the scheduler, where the futures complete. Batches may be
  * built on another thread, which only appends to {@link #pendingBatches}.
  */
 public final class Submitter {
-    /** Leaves room within the promised 3 s for the timer's resolution and the reply. */
-    public static final long DEFAULT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2700);
-
-    /** No message has a shorter timeout. */
-    public static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private static final int MAX_BATCH_BYTES = 128 << 10;
+
+    /** A window is sent in at least this many payloads, so that it opens gradually. */
+    private static final int MIN_BATCHES_PER_WINDOW = 8;
 
     /** What became of a message. */
     public sealed interface Delivery {}
@@ -39,31 +38,37 @@ public final class Submitter {
     /** The message is not in the order, and never will be. */
     public record Dropped() implements Delivery {}
 
+    /** The message was never sent, because the congestion window had no room for it in time. */
+    public record Rejected() implements Delivery {}
+
     /** The message may or may not be, or become, part of the order. */
     public record TimedOut() implements Delivery {}
 
-    private static final class Submission {
-        final CompletableFuture<Delivery> future = new CompletableFuture<>();
-        final long deadlineNanos;
+    /**
+     * The payloads that were applied since the previous sample.
+     *
+     * @param minLatencyNanos the least time from sending to publication
+     * @param maxInFlightBytes the most that was in flight when one of them had been sent
+     */
+    public record LatencySample(long minLatencyNanos, long maxInFlightBytes, long byteCount, int messageCount) {}
 
-        /** Null once it is copied into a payload. */
-        @Nullable
-        ByteWriter encoding;
-
-        Submission(ByteWriter encoding, long deadlineNanos) {
-            this.encoding = encoding;
-            this.deadlineNanos = deadlineNanos;
-        }
-    }
-
-    private record Batch(long id, long epoch, long submitNanos, int byteCount, List<Submission> submissions) {}
+    private record Batch(
+            long id,
+            long epoch,
+            long sentNanos,
+            long transactionBytes,
+            long bulkBytes,
+            long inFlightBytes,
+            List<Submission> submissions) {}
 
     private final Cluster cluster;
     private final Scheduler scheduler;
+    private final Timeouts timeouts;
     private final long batchIntervalNanos;
-    private final ConcurrentLinkedQueue<Submission> queue = new ConcurrentLinkedQueue<>();
+    private final SendQueue controlQueue = new SendQueue();
+    private final SendQueue transactionQueue = new SendQueue();
+    private final SendQueue bulkQueue = new SendQueue();
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
-    private final AtomicLong pendingByteCount = new AtomicLong();
 
     /** In submission order. */
     private final ConcurrentLinkedQueue<Batch> pendingBatches = new ConcurrentLinkedQueue<>();
@@ -74,12 +79,19 @@ public final class Submitter {
     /** Written under this object's lock, so that no payload is submitted after the end of its epoch. */
     private long epoch;
 
+    private volatile long windowBytes = 1;
     private volatile long lastFlushNanos;
     private volatile boolean isClosed;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private long maxInFlightBytes;
+    private long completedBytes;
+    private int completedCount;
 
-    public Submitter(Cluster cluster, Scheduler scheduler, long batchIntervalNanos, long firstBatchId) {
+    public Submitter(
+            Cluster cluster, Scheduler scheduler, Timeouts timeouts, long batchIntervalNanos, long firstBatchId) {
         this.cluster = cluster;
         this.scheduler = scheduler;
+        this.timeouts = timeouts;
         this.batchIntervalNanos = batchIntervalNanos;
         this.nextBatchId = firstBatchId;
         this.lastFlushNanos = scheduler.getNanoTime() - batchIntervalNanos;
@@ -92,48 +104,57 @@ public final class Submitter {
     }
 
     public CompletableFuture<Delivery> submit(Message message) {
-        return submit(MessageCodec.encodeMessage(message), DEFAULT_TIMEOUT_NANOS);
+        return submit(message, timeouts.submissionNanos(), null);
     }
 
-    /** Submits an encoded message. The messages of one thread are ordered as submitted, unless they are dropped. */
-    public CompletableFuture<Delivery> submit(ByteWriter encoding, long timeoutNanos) {
+    /**
+     * Submits a message. One thread's messages of one {@link TrafficClass} are ordered as submitted, or not at all.
+     *
+     * @param successor a message whose loss is harmless, to be ordered after message whatever its class
+     */
+    public CompletableFuture<Delivery> submit(Message message, long timeoutNanos, @Nullable Message successor) {
+        ByteWriter encoding = MessageCodec.encodeMessage(message);
+        SendQueue queue = getQueue(TrafficClass.classifyMessage(message, encoding.size()));
         long nowNanos = scheduler.getNanoTime();
-        Submission submission = new Submission(encoding, nowNanos + timeoutNanos);
+        long deadlineNanos = nowNanos + Math.max(timeoutNanos, timeouts.minSubmissionNanos());
+        boolean isCommit = message instanceof Message.Commit;
+        Submission submission = new Submission(encoding, isCommit, nowNanos, deadlineNanos);
         queue.add(submission);
+        if (successor != null) {
+            queue.add(new Submission(MessageCodec.encodeMessage(successor), isCommit, nowNanos, deadlineNanos));
+        }
         if (isClosed) {
             dropQueuedMessages();
-        } else if (!isFlushScheduled.get() && isFlushScheduled.compareAndSet(false, true)) {
-            scheduler.scheduleBatch(this::flush, lastFlushNanos, batchIntervalNanos);
+        } else {
+            scheduleFlush();
         }
         return submission.future;
     }
 
-    /** Returns the size of the payloads that are submitted and not applied yet. Thread-safe. */
-    public long getPendingByteCount() {
-        return pendingByteCount.get();
+    /** Thread-safe. */
+    public SendQueue getQueue(TrafficClass trafficClass) {
+        return switch (trafficClass) {
+            case CONTROL -> controlQueue;
+            case TRANSACTION -> transactionQueue;
+            case BULK -> bulkQueue;
+        };
     }
 
-    private synchronized void flush() {
-        lastFlushNanos = scheduler.getNanoTime();
-        isFlushScheduled.set(false);
-        while (!isClosed && !queue.isEmpty()) {
-            List<Submission> submissions = new ArrayList<>();
-            ByteWriter messages = new ByteWriter(2048);
-            for (Submission next; messages.size() < MAX_BATCH_BYTES && (next = queue.poll()) != null; ) {
-                ByteWriter encoding = next.encoding;
-                if (encoding != null) {
-                    messages.writeBytes(encoding.array(), 0, encoding.size());
-                }
-                next.encoding = null;
-                submissions.add(next);
-            }
-            long batchId = nextBatchId;
-            nextBatchId = batchId + 1;
-            byte[] payload = MessageCodec.encodeBatch(batchId, messages);
-            pendingBatches.add(new Batch(batchId, epoch, lastFlushNanos, payload.length, submissions));
-            pendingByteCount.addAndGet(payload.length);
-            cluster.submit(payload);
-        }
+    /** Sets the size in flight from which messages wait. It must be positive. */
+    public void setWindowBytes(long byteCount) {
+        windowBytes = byteCount;
+        scheduleFlush();
+    }
+
+    /** Returns null if no payload was applied since the last call. */
+    public @Nullable LatencySample takeLatencySample() {
+        LatencySample sample =
+                minLatencyNanos == Long.MAX_VALUE ? null : new LatencySample(minLatencyNanos, maxInFlightBytes, completedBytes, completedCount);
+        minLatencyNanos = Long.MAX_VALUE;
+        maxInFlightBytes = 0;
+        completedBytes = 0;
+        completedCount = 0;
+        return sample;
     }
 
     /** Completes the submissions in a published entry of this site. Earlier ones that are still pending are lost. */
@@ -143,9 +164,11 @@ public final class Submitter {
             return; // Timed out already, or from an earlier engine.
         }
         while (pendingBatches.element().id() != entry.getBatchId()) {
-            completeOldestBatch(new Dropped());
+            completeAll(removeOldestBatch().submissions(), new Dropped());
         }
-        List<Submission> submissions = removeOldestBatch().submissions();
+        Batch batch = removeOldestBatch();
+        recordLatency(batch);
+        List<Submission> submissions = batch.submissions();
         for (int index = 0; index < submissions.size(); index++) {
             submissions.get(index).future.complete(new Applied(entry.getSeqno(), entry.getOutcome(index)));
         }
@@ -153,9 +176,14 @@ public final class Submitter {
 
     /** Reports the submissions that have passed their deadline, and stops their resubmission. */
     public void expireSubmissions(long nowNanos) {
+        long minNanos = timeouts.minSubmissionNanos();
+        // A message that would probably time out in flight gets a definite answer instead.
+        Predicate<Submission> isTooLate = submission -> submission.deadlineNanos - nowNanos < minNanos;
+        rejectMatching(transactionQueue, minNanos / 2, isTooLate, nowNanos);
+        rejectMatching(bulkQueue, minNanos / 2, isTooLate, nowNanos);
         boolean endsEpoch = false;
         for (Batch batch : pendingBatches) {
-            if (nowNanos - batch.submitNanos() < MIN_TIMEOUT_NANOS) {
+            if (nowNanos - batch.sentNanos() < minNanos / 2) {
                 break;
             }
             for (Submission submission : batch.submissions()) {
@@ -171,8 +199,13 @@ public final class Submitter {
             }
         }
         while (!pendingBatches.isEmpty() && isAnswered(pendingBatches.element())) {
-            removeOldestBatch();
+            recordLatency(removeOldestBatch());
         }
+    }
+
+    /** Rejects the commits of {@link TrafficClass#TRANSACTION} that have been queued for maxWaitNanos. */
+    public void shedCommits(long maxWaitNanos, long nowNanos) {
+        rejectMatching(transactionQueue, maxWaitNanos, submission -> submission.isCommit, nowNanos);
     }
 
     /** Answers everything that is pending, and drops later messages. */
@@ -181,28 +214,117 @@ public final class Submitter {
             isClosed = true;
         }
         while (!pendingBatches.isEmpty()) {
-            completeOldestBatch(new TimedOut());
+            completeAll(removeOldestBatch().submissions(), new TimedOut());
         }
         dropQueuedMessages();
     }
 
-    private void dropQueuedMessages() {
-        for (Submission next = queue.poll(); next != null; next = queue.poll()) {
-            next.future.complete(new Dropped());
+    private void scheduleFlush() {
+        if (!isFlushScheduled.get() && findSendableQueue() != null && isFlushScheduled.compareAndSet(false, true)) {
+            scheduler.scheduleBatch(this::flush, lastFlushNanos, batchIntervalNanos);
         }
+    }
+
+    private @Nullable SendQueue findSendableQueue() {
+        long transactionBytes = transactionQueue.inFlightBytes.get();
+        long bulkBytes = bulkQueue.inFlightBytes.get();
+        SendQueue queue = null;
+        if (!transactionQueue.isEmpty() && transactionBytes < windowBytes) {
+            queue = transactionQueue;
+        } else if (!bulkQueue.isEmpty() && (bulkBytes == 0 || transactionBytes + bulkBytes < windowBytes)) {
+            queue = bulkQueue;
+        }
+        // Checked last, so that no message overtakes an earlier control message.
+        if (!controlQueue.isEmpty()) {
+            queue = controlQueue;
+        }
+        return isClosed ? null : queue;
+    }
+
+    private synchronized void flush() {
+        lastFlushNanos = scheduler.getNanoTime();
+        isFlushScheduled.set(false);
+        for (SendQueue queue = findSendableQueue(); queue != null; queue = findSendableQueue()) {
+            sendBatch(queue);
+        }
+    }
+
+    private void sendBatch(SendQueue firstQueue) {
+        int maxBatchBytes = Math.clamp(windowBytes / MIN_BATCHES_PER_WINDOW, 1, MAX_BATCH_BYTES);
+        List<Submission> submissions = new ArrayList<>();
+        ByteWriter messages = new ByteWriter(2048);
+        long transactionBytes = 0;
+        long bulkBytes = 0;
+        for (SendQueue queue = firstQueue;
+                queue != null && messages.size() < maxBatchBytes;
+                queue = findSendableQueue()) {
+            Submission submission = queue.removeFirst();
+            submission.moveEncoding(messages);
+            submissions.add(submission);
+            if (queue.equals(transactionQueue)) {
+                transactionBytes += submission.byteCount;
+                queue.inFlightBytes.addAndGet(submission.byteCount);
+            } else if (queue.equals(bulkQueue)) {
+                bulkBytes += submission.byteCount;
+                queue.inFlightBytes.addAndGet(submission.byteCount);
+            }
+        }
+        long batchId = nextBatchId;
+        nextBatchId = batchId + 1;
+        long inFlightBytes = transactionQueue.inFlightBytes.get() + bulkQueue.inFlightBytes.get();
+        pendingBatches.add(new Batch(
+                batchId,
+                epoch,
+                lastFlushNanos,
+                transactionBytes,
+                bulkBytes,
+                inFlightBytes,
+                submissions));
+        cluster.submit(MessageCodec.encodeBatch(batchId, messages));
+    }
+
+    private void recordLatency(Batch batch) {
+        minLatencyNanos = Math.min(minLatencyNanos, scheduler.getNanoTime() - batch.sentNanos());
+        maxInFlightBytes = Math.max(maxInFlightBytes, batch.inFlightBytes());
+        completedBytes += batch.transactionBytes() + batch.bulkBytes();
+        completedCount += batch.submissions().size();
+    }
+
+    private void rejectMatching(SendQueue queue, long minWaitNanos, Predicate<Submission> condition, long nowNanos) {
+        if (queue.getWaitNanos(0, nowNanos) >= minWaitNanos) {
+            List<Submission> rejected = new ArrayList<>();
+            synchronized (this) {
+                queue.removeMatching(nowNanos - minWaitNanos, condition, rejected);
+            }
+            completeAll(rejected, new Rejected());
+        }
+    }
+
+    private void dropQueuedMessages() {
+        List<Submission> dropped = new ArrayList<>();
+        synchronized (this) {
+            for (SendQueue queue : List.of(controlQueue, transactionQueue, bulkQueue)) {
+                while (!queue.isEmpty()) {
+                    dropped.add(queue.removeFirst());
+                }
+            }
+        }
+        completeAll(dropped, new Dropped());
     }
 
     private static boolean isAnswered(Batch batch) {
         return batch.submissions().stream().allMatch(submission -> submission.future.isDone());
     }
 
-    private void completeOldestBatch(Delivery delivery) {
-        removeOldestBatch().submissions().forEach(submission -> submission.future.complete(delivery));
+    private static void completeAll(List<Submission> submissions, Delivery delivery) {
+        submissions.forEach(submission -> submission.future.complete(delivery));
     }
 
     private Batch removeOldestBatch() {
         Batch batch = pendingBatches.remove();
-        pendingByteCount.addAndGet(-batch.byteCount());
+        transactionQueue.inFlightBytes.addAndGet(-batch.transactionBytes());
+        bulkQueue.inFlightBytes.addAndGet(-batch.bulkBytes());
+        scheduleFlush();
         return batch;
     }
 }

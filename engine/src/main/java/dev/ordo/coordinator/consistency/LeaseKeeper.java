@@ -1,5 +1,6 @@
 package dev.ordo.coordinator.consistency;
 
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
@@ -25,28 +26,13 @@ import java.util.concurrent.TimeUnit;
  * snapshot is never older than the lease that it is read under.
  */
 public final class LeaseKeeper {
-    static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
-    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** Statements wait for a renewal once less than this remains, so that the lease does not expire before they start. */
-    private static final long MIN_REMAINING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** For this long after the lease has expired, statements wait for a renewal. Then they are refused at once. */
-    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
-
-    /** The grace period of a site that is in contact with a majority, where a view change may be running. */
-    private static final long CONNECTED_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);
-
-    /** A site counts as cut off after this long without a majority. A change of routes takes less. */
-    private static final long CUT_OFF_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
     private static final int UPTIME_CLUSTER_VERSION = 2;
 
     private final Store store;
     private final Cluster cluster;
     private final StateMachine stateMachine;
     private final Scheduler scheduler;
+    private final Timeouts timeouts;
     private final Submitter submitter;
     private final DigestMonitor digests;
     private final RowIds rowIds;
@@ -67,7 +53,7 @@ public final class LeaseKeeper {
     /** Whether the site has held a lease, and has been in contact with a majority lately. */
     private volatile boolean isConnected;
 
-    /** Completes at the next renewal, and when {@link #isWorthWaiting} may have become false. */
+    /** Completes at the next renewal, and when {@link #shouldAwaitRenewal} may have become false. */
     private volatile CompletableFuture<Void> nextChange = new CompletableFuture<>();
 
     private long nextRenewalNanos;
@@ -78,6 +64,7 @@ public final class LeaseKeeper {
             Cluster cluster,
             StateMachine stateMachine,
             Scheduler scheduler,
+            Timeouts timeouts,
             Submitter submitter,
             DigestMonitor digests,
             RowIds rowIds) {
@@ -85,6 +72,7 @@ public final class LeaseKeeper {
         this.cluster = cluster;
         this.stateMachine = stateMachine;
         this.scheduler = scheduler;
+        this.timeouts = timeouts;
         this.submitter = submitter;
         this.digests = digests;
         this.rowIds = rowIds;
@@ -105,7 +93,7 @@ public final class LeaseKeeper {
 
     /** Returns whether the lease will outlast the start of a statement. */
     public boolean isUsable() {
-        return getRemainingNanos() > MIN_REMAINING_NANOS && !isRevoked;
+        return getRemainingNanos() > Timeouts.LEASE_MARGIN_NANOS && !isRevoked;
     }
 
     private long getRemainingNanos() {
@@ -129,7 +117,7 @@ public final class LeaseKeeper {
      * @param mayAnswerStale whether the caller can do without a lease, so that a cut-off site does not wait at all
      */
     public CompletableFuture<Void> awaitUsable(boolean mayAnswerStale, long waitEndNanos) {
-        if (!isWorthWaiting(mayAnswerStale)) {
+        if (!shouldAwaitRenewal(mayAnswerStale)) {
             return Futures.DONE;
         }
         CompletableFuture<Void> result = Futures.createTimed(scheduler, waitEndNanos);
@@ -140,7 +128,7 @@ public final class LeaseKeeper {
     /** Returns the warning that marks a result read at snapshotSeqno without a lease. */
     public SqlException createStaleWarning(long snapshotSeqno) {
         long ageMillis = hasHeldLease
-                ? TimeUnit.NANOSECONDS.toMillis(DURATION_NANOS - getRemainingNanos())
+                ? TimeUnit.NANOSECONDS.toMillis(Timeouts.LEASE_NANOS - getRemainingNanos())
                 : Math.max(0, scheduler.getWallClockMicros() / 1000 - storedOrderedTimeMillis);
         return new SqlException(
                         SqlState.WARNING,
@@ -152,7 +140,7 @@ public final class LeaseKeeper {
     /** Runs on the scheduler. */
     public void tick(long nowNanos) {
         if (nowNanos - nextRenewalNanos >= 0 && !isRevoked) {
-            nextRenewalNanos = nowNanos + RENEWAL_INTERVAL_NANOS;
+            nextRenewalNanos = nowNanos + Timeouts.LEASE_RENEWAL_NANOS;
             Message.Lease message = new Message.Lease(
                     Math.max(0, scheduler.getWallClockMicros() / 1000),
                     ClusterRecord.SUPPORTED_VERSION,
@@ -171,7 +159,7 @@ public final class LeaseKeeper {
             lastMajorityNanos = nowNanos;
         }
         boolean wasConnected = isConnected;
-        isConnected = hasHeldLease && nowNanos - lastMajorityNanos < CUT_OFF_DELAY_NANOS;
+        isConnected = hasHeldLease && nowNanos - lastMajorityNanos < timeouts.cutOffDelayNanos();
         if (isGracePeriodOver(nowNanos) || wasConnected != isConnected) {
             signalChange();
         }
@@ -188,9 +176,9 @@ public final class LeaseKeeper {
             if (applied.outcome() instanceof Outcome.Block block) {
                 rowIds.addBlock(block);
             }
-            deadlineNanos = sendNanos + DURATION_NANOS;
+            deadlineNanos = sendNanos + Timeouts.LEASE_NANOS;
             deadlineWallClockMicros =
-                    TimeUnit.MILLISECONDS.toMicros(sendWallClockMillis) + TimeUnit.NANOSECONDS.toMicros(DURATION_NANOS);
+                    TimeUnit.MILLISECONDS.toMicros(sendWallClockMillis) + TimeUnit.NANOSECONDS.toMicros(Timeouts.LEASE_NANOS);
             hasHeldLease = true;
             if (isUsable()) {
                 graceStartNanos = deadlineNanos;
@@ -201,19 +189,19 @@ public final class LeaseKeeper {
 
     private void continueWait(CompletableFuture<Void> result, boolean mayAnswerStale) {
         CompletableFuture<Void> change = nextChange; // Read first, so that a renewal cannot slip in between.
-        if (!result.isDone() && isWorthWaiting(mayAnswerStale)) {
+        if (!result.isDone() && shouldAwaitRenewal(mayAnswerStale)) {
             Futures.whenDone(change, _ -> continueWait(result, mayAnswerStale));
         } else {
             Futures.complete(result);
         }
     }
 
-    private boolean isWorthWaiting(boolean mayAnswerStale) {
+    private boolean shouldAwaitRenewal(boolean mayAnswerStale) {
         return !isUsable() && !isGracePeriodOver(scheduler.getNanoTime()) && (isConnected || !mayAnswerStale);
     }
 
     private boolean isGracePeriodOver(long nowNanos) {
-        return nowNanos - graceStartNanos >= (isConnected ? CONNECTED_GRACE_NANOS : GRACE_NANOS) || isRevoked;
+        return nowNanos - graceStartNanos >= (isConnected ? timeouts.connectedLeaseGraceNanos() : timeouts.leaseGraceNanos()) || isRevoked;
     }
 
     private void signalChange() {

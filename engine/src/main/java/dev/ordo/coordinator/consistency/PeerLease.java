@@ -1,5 +1,6 @@
 package dev.ordo.coordinator.consistency;
 
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.statemachine.Message;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ final class PeerLease {
 
     /** Assumes a lease that starts at nowNanos. */
     PeerLease(long nowNanos) {
-        endNanos = nowNanos + addClockTolerance(LeaseKeeper.DURATION_NANOS);
+        endNanos = nowNanos + addClockTolerance(Timeouts.LEASE_NANOS);
     }
 
     /** Returns a time after which none of the peer's leases that were applied so far is valid. */
@@ -46,14 +47,14 @@ final class PeerLease {
         }
         if (lease.uptimeMicros() != 0) {
             long uptimeNanos = TimeUnit.MICROSECONDS.toNanos(lease.uptimeMicros());
-            renewals.removeIf(renewal -> uptimeNanos - renewal.uptimeNanos() > LeaseKeeper.DURATION_NANOS);
+            renewals.removeIf(renewal -> uptimeNanos - renewal.uptimeNanos() > Timeouts.LEASE_NANOS);
             for (Renewal renewal : renewals) {
                 long intervalNanos = uptimeNanos - renewal.uptimeNanos() + UPTIME_RESOLUTION_NANOS;
                 sendNanos += Math.min(0, renewal.appliedNanos() + addClockTolerance(intervalNanos) - sendNanos);
             }
             renewals.addLast(new Renewal(uptimeNanos, nowNanos));
         }
-        endNanos += Math.max(0, sendNanos + addClockTolerance(LeaseKeeper.DURATION_NANOS) - endNanos);
+        endNanos += Math.max(0, sendNanos + addClockTolerance(Timeouts.LEASE_NANOS) - endNanos);
     }
 
     private static long addClockTolerance(long durationNanos) {

@@ -140,6 +140,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "1ms",
             "The usual time between two of this site's batches. A longer one saves CPU and adds latency.",
             text -> parseDuration(text, Duration.ZERO));
+    public static final Setting<Long> INITIAL_WINDOW = define(
+            "engine.initial_window",
+            "128KB",
+            "The updates that an idle site sends at once. A larger burst takes more round trips, which protects slow links.",
+            text -> parseSize(text, 1L << 10));
     public static final Setting<Boolean> EARLY_ABORT = define(
             "engine.early_abort",
             "true",

@@ -1,0 +1,24 @@
+package dev.ordo.coordinator.commit;
+
+import dev.ordo.statemachine.Message;
+
+/** Decides when a message leaves its site. Messages of one class keep their order. */
+public enum TrafficClass {
+    /** What reads depend on. It overtakes the other classes and ignores the congestion window. */
+    CONTROL,
+    /** Waits only for the window's use by this class, so that bulk data never holds it back. */
+    TRANSACTION,
+    /** Large transactions, which get the rest of the window, and at least one message at a time. */
+    BULK;
+
+    private static final int MIN_BULK_BYTES = 64 << 10;
+
+    public static TrafficClass classifyMessage(Message message, int byteCount) {
+        return switch (message) {
+            case Message.Lease _, Message.Barrier _, Message.Attach _, Message.Detach _ -> CONTROL;
+            case Message.Chunk _, Message.DiscardChunks _ -> BULK;
+            case Message.Commit commit when commit.chunkCount() > 0 || byteCount >= MIN_BULK_BYTES -> BULK;
+            default -> TRANSACTION;
+        };
+    }
+}
