@@ -176,6 +176,12 @@ public final class Broadcast {
         nextTimerNanos = 0;
     }
 
+    /** Reports that congestion has delayed frames, which will still arrive. Repairs then wait. This call is optional. */
+    public void handleCongestion() {
+        beginEvent();
+        site.recordCongestion();
+    }
+
     /** Reports that all writes up to {@code writeId}, inclusive, are durable. */
     public void handleWritesSynced(long writeId) {
         disk.handleWritesSynced(writeId);

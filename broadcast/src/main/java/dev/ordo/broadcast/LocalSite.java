@@ -26,6 +26,7 @@ final class LocalSite {
     private final LongSupplier nanoClock;
     private final long startClockNanos;
     private long elapsedNanos;
+    private long congestionNanos;
     private long nowNanos = START_NANOS;
 
     LocalSite(int id, BroadcastSettings settings, LongSupplier nanoClock, RandomGenerator random) {
@@ -70,6 +71,24 @@ final class LocalSite {
      */
     long getCongestedIntervalNanos() {
         return Math.min(queueDelay.getNanos() / 4, failureTimeoutNanos / 16);
+    }
+
+    void recordCongestion() {
+        congestionNanos = nowNanos;
+    }
+
+    /** Returns whether the transport is retransmitting many frames, so that a missing one is probably on its way. */
+    boolean awaitsRetransmissions() {
+        return getNanosSince(congestionNanos) < 2 * failureTimeoutNanos;
+    }
+
+    /** Returns what timeouts must allow for the links' queues. */
+    long getQueueAllowanceNanos() {
+        return awaitsRetransmissions() ? failureTimeoutNanos : queueDelay.getNanos();
+    }
+
+    boolean isCongested() {
+        return getQueueAllowanceNanos() > settings.getHeartbeatIntervalNanos();
     }
 
     /** Returns the time since start-up, pauses included, for measuring round trips. */

@@ -108,9 +108,12 @@ final class LogRepair {
             targetNanos = site.getNowNanos();
         }
         long maxLagNanos =
-                (isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4) + site.queueDelay.getNanos();
+                (isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4) + site.getQueueAllowanceNanos();
+        if (site.awaitsRetransmissions() && election.hasWorkingSequencer()) {
+            maxLagNanos = 5 * site.failureTimeoutNanos;
+        }
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
-            startRepair(isCongested || site.queueDelay.isCongested());
+            startRepair(isCongested || site.isCongested());
         } else {
             repairableNanos = site.getNowNanos();
         }
@@ -135,7 +138,7 @@ final class LogRepair {
         meanEntryBytes = byteCount / entries.size();
         boolean isTimely = site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 4;
         windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
-        requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, 2);
+        requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, isTimely || windowBytes >= site.settings.getMaxBatchBytes() ? 2 : 1);
     }
 
     /**
@@ -192,7 +195,7 @@ final class LogRepair {
             if (pending.getValue().response != null) {
                 isOvertaken = true;
             } else if (isOvertaken) {
-                peers.send(peer, Channel.CONTROL, new LogRequest(pending.getKey(), pending.getValue().lastSeqno));
+                peers.send(peer, Channel.CONTROL, new LogRequest(pending.getKey(), pending.getValue().lastSeqno, getMaxResponseBytes()));
             }
         }
     }
@@ -200,14 +203,14 @@ final class LogRepair {
     /** Returns whether the pending requests or their responses are probably lost. */
     private boolean hasFailed(Peer currentSource) {
         long idleNanos = site.getNanosSince(Math.max(progressNanos, responseNanos));
-        if (!canServe(currentSource) || idleNanos >= 2 * site.failureTimeoutNanos) {
+        if (!canServe(currentSource) || idleNanos >= 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos())) {
             return true;
         }
         boolean isDoubtful = currentSource.routeChangedNanos > progressNanos || !currentSource.isPrompt();
         // A full pipeline itself delays the echoes at a site that has just started, and is costly to request again.
         return isDoubtful
                 && ranges.size() < MAX_PENDING_RANGES
-                && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos() + site.queueDelay.getNanos()
+                && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos() + site.getQueueAllowanceNanos()
                 && peers.select(peer -> canServe(peer) && peer.isPrompt() && !target.isAfter(peer.lastPosition))
                         != SiteSet.EMPTY;
     }
@@ -290,6 +293,10 @@ final class LogRepair {
         return Math.ceilDiv(3 * Math.min(site.settings.getMaxBatchBytes(), windowBytes), 4 * meanEntryBytes);
     }
 
+    private long getMaxResponseBytes() {
+        return windowBytes < site.settings.getMaxBatchBytes() ? windowBytes : Long.MAX_VALUE;
+    }
+
     /** Requests an inclusive range, which may be empty, in at most {@code partCount} parts. */
     private void requestRanges(Peer peer, long firstSeqno, long lastSeqno, int partCount) {
         int affordablePartCount = ranges.size() < 2 * MAX_PENDING_RANGES ? partCount : 1;
@@ -297,7 +304,7 @@ final class LogRepair {
         for (long seqno = firstSeqno; seqno <= lastSeqno; seqno += partLength) {
             long partLastSeqno = Math.min(lastSeqno, seqno + partLength - 1);
             ranges.put(seqno, new Range(partLastSeqno, site.getNowNanos()));
-            peers.send(peer, Channel.CONTROL, new LogRequest(seqno, partLastSeqno));
+            peers.send(peer, Channel.CONTROL, new LogRequest(seqno, partLastSeqno, getMaxResponseBytes()));
         }
     }
 

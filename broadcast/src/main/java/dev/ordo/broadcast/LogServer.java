@@ -42,7 +42,7 @@ final class LogServer {
             disk.readEntries(
                     firstSeqno,
                     lastSeqno,
-                    site.settings.getMaxBatchBytes(),
+                    getMaxResponseBytes(request),
                     entries -> respond(peer, lastView, firstSeqno, entries));
         } else {
             respond(peer, lastView, firstSeqno, readFromMemory(request));
@@ -78,13 +78,17 @@ final class LogServer {
         List<Entry> entries = new ArrayList<>();
         long byteCount = 0;
         for (long seqno = request.firstSeqno();
-                seqno <= request.lastSeqno() && log.isInMemory(seqno) && byteCount < site.settings.getMaxBatchBytes();
+                seqno <= request.lastSeqno() && log.isInMemory(seqno) && byteCount < getMaxResponseBytes(request);
                 seqno++) {
             Entry entry = log.get(seqno);
             entries.add(entry);
             byteCount += entry.estimateBytes();
         }
         return entries;
+    }
+
+    private int getMaxResponseBytes(LogRequest request) {
+        return Math.clamp(request.maxBytes(), 1, site.settings.getMaxBatchBytes());
     }
 
     private void respond(Peer peer, long lastView, long firstSeqno, List<Entry> entries) {

@@ -75,8 +75,8 @@ sealed interface Message {
     /** The seqno is 0 if the payload is not ordered yet. */
     record MissingPayload(long seqno, PayloadId id) {}
 
-    /** Asks for the entries in an inclusive range. */
-    record LogRequest(long firstSeqno, long lastSeqno) implements Message {}
+    /** Asks for the entries in an inclusive range. The response is closed at {@code maxBytes}, or sooner. */
+    record LogRequest(long firstSeqno, long lastSeqno, long maxBytes) implements Message {}
 
     /**
      * A prefix of the requested range; empty if the sender does not hold {@code firstSeqno}.

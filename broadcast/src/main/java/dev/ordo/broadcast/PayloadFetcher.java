@@ -18,7 +18,7 @@ final class PayloadFetcher {
 
     /** Returns how long a payload may be late before it is requested. A copy of a queued one would lengthen the queues. */
     long getTimeoutNanos() {
-        return site.failureTimeoutNanos / 80 + site.queueDelay.getNanos();
+        return site.failureTimeoutNanos / 80 + site.getQueueAllowanceNanos() * (site.awaitsRetransmissions() ? 5 : 1);
     }
 
     /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. Returns whom it asked. */

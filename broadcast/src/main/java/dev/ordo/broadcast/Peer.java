@@ -73,7 +73,7 @@ final class Peer {
     }
 
     boolean isAlive() {
-        return site.isRecent(heardNanos);
+        return site.isRecent(heardNanos + site.getQueueAllowanceNanos());
     }
 
     /** Returns whether the direct link has worked both ways within the failure timeout. */

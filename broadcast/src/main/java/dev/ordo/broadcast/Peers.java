@@ -169,7 +169,7 @@ final class Peers {
     }
 
     private long getLinkTimeoutNanos() {
-        return linkTimeoutNanos + site.queueDelay.getNanos() / 4;
+        return linkTimeoutNanos + site.getQueueAllowanceNanos();
     }
 
     private boolean hasFreshReport(Peer peer) {

@@ -114,7 +114,7 @@ final class Placement {
         Peer successor = sequencer.isOrdering() ? findSuccessor(0) : null;
         long costNanos = computeCostNanos(site.id, 0);
         if (successor == null
-                || site.queueDelay.isCongested()
+                || site.isCongested()
                 || computeCostNanos(successor.id, 0) > costNanos - Math.max(minGainNanos, costNanos / 32)) {
             wellPlacedNanos = site.getNowNanos();
         } else if (site.getNanosSince(wellPlacedNanos) >= HYSTERESIS_TIMEOUTS * site.failureTimeoutNanos) {

@@ -26,10 +26,6 @@ final class QueueDelay {
         return delayNanos;
     }
 
-    boolean isCongested() {
-        return delayNanos > toleranceNanos;
-    }
-
     /** Lets the minimum rise, and ignores the payloads that were sent so far, because the sequencer has changed. */
     void resetBase(long nowNanos) {
         resetNanos = nowNanos;

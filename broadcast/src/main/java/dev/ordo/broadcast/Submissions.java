@@ -136,7 +136,7 @@ final class Submissions {
             progressNanos = site.getNowNanos();
             timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
             // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
-            boolean mayBeQueued = timeoutCount < MAX_BACKOFF_FACTOR && (timeoutCount == 1 || site.queueDelay.isCongested());
+            boolean mayBeQueued = timeoutCount == 1 || (timeoutCount < MAX_BACKOFF_FACTOR && site.isCongested());
             List<Payload> payloads = mayBeQueued && !unorderedPayloads.isEmpty() ? List.of(unorderedPayloads.getLast()) : unorderedPayloads;
             site.resubmittedPayloadCount += payloads.size();
             payloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
@@ -146,7 +146,7 @@ final class Submissions {
     private long computeTimeoutNanos(Payload payload) {
         long byteCount = payload.data().length;
         return site.failureTimeoutNanos * Math.min(1 + timeoutCount, MAX_BACKOFF_FACTOR)
-                + site.queueDelay.getNanos()
+                + site.getQueueAllowanceNanos()
                 + byteCount * TRANSFER_NANOS_PER_BYTE
                 + Math.min(byteCount * SLOW_TRANSFER_NANOS_PER_BYTE, SLOW_TRANSFER_TIMEOUTS * site.failureTimeoutNanos);
     }

@@ -49,7 +49,7 @@ class CodecTest {
                 new Message.Order(3, 10, 4, List.of(payloadId, new Message.InlineBody(CONFIGURATION))),
                 new Message.Ack(position),
                 new Message.PayloadRequest(2, List.of(new Message.MissingPayload(12, payloadId))),
-                new Message.LogRequest(10, 13),
+                new Message.LogRequest(10, 13, 16_384),
                 new Message.LogResponse(4, 3, 10, ENTRIES),
                 new Message.VoteRequest(4, -7, position),
                 new Message.VoteGrant(4, -7),

@@ -1,5 +1,7 @@
 package dev.ordo.server;
 
+import java.time.Duration;
+import dev.ordo.coordinator.Timeouts;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.Broadcast;
@@ -63,6 +65,7 @@ final class PeerNetwork implements Network, AutoCloseable {
                 configuration.loadPeerSecurity(),
                 protocolThread.getEventLoop(),
                 this::receiveMessage);
+        transport.setSilenceTimeout(Duration.ofNanos(Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()).connectionSilenceNanos()));
         try {
             if (configuration.get(Setting.PEER_DATAGRAMS)) {
                 transport.enableDatagrams(configuration.get(Setting.PEER_PROXY).isPresent());
@@ -85,6 +88,7 @@ final class PeerNetwork implements Network, AutoCloseable {
     void start() {
         transport.setDisconnectListener(peerId -> protocolThread.post(core -> core.handleDisconnect(peerId)));
         setTopicHandler(ADDRESS_TOPIC, this::handleAddress);
+        transport.setCongestionListener(() -> protocolThread.handleEvent(Broadcast::handleCongestion));
         transport.start();
         byte[] address = configuration.getLocalSite().format().getBytes(StandardCharsets.UTF_8);
         var _ = protocolThread

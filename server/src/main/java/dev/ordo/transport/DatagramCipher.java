@@ -40,6 +40,11 @@ final class DatagramCipher {
         }
     }
 
+    /** Returns a number that identifies the secret without revealing it. */
+    long computeId() {
+        return Hashing.hmacSha256(secret).hashLong(-1).asLong();
+    }
+
     static int getSourceId(byte[] datagram) {
         return datagram[0] & 0xFF;
     }

@@ -22,6 +22,7 @@ final class DatagramLink {
     private final TransportCounters counters;
     private final DatagramCipher sendCipher;
     private final DatagramPolicy policy;
+    private final DatagramRetransmission retransmission;
     private final FragmentEncoder encoder = new FragmentEncoder(this::sendBody);
     private final FragmentDecoder decoder = new FragmentDecoder(this::deliverBatch);
     private final ByteBuffer batch = ByteBuffer.allocate(FragmentEncoder.MAX_BATCH_BYTES);
@@ -41,6 +42,7 @@ final class DatagramLink {
             @Nullable InetSocketAddress peerAddress,
             BiConsumer<byte[], InetSocketAddress> socket,
             Transport.Receiver receiver,
+            DatagramRetransmission.Fallback fallback,
             TransportCounters counters) {
         this.localId = localId;
         this.peerId = peerId;
@@ -51,10 +53,12 @@ final class DatagramLink {
         sendCipher = new DatagramCipher(sendSecret);
         nextFeedbackNanos = System.nanoTime();
         policy = new DatagramPolicy(nextFeedbackNanos);
+        retransmission = new DatagramRetransmission(peerId, sendCipher.computeId(), fallback, nextFeedbackNanos);
     }
 
     void setReceiveSecret(byte[] secret) {
         receiveCipher = new DatagramCipher(secret);
+        retransmission.setReceiveId(receiveCipher.computeId());
     }
 
     /** Queues {@code message} until {@link #flush}, or returns false if it must take TCP. */
@@ -75,6 +79,9 @@ final class DatagramLink {
             batch.clear();
         }
         encoder.emitOverdueParity(nowNanos);
+        if (policy.isSuspended(nowNanos)) {
+            retransmission.announceTail();
+        }
         if (nowNanos - nextFeedbackNanos >= 0 && receiveCipher != null) {
             nextFeedbackNanos = nowNanos + DatagramPolicy.FEEDBACK_INTERVAL_NANOS;
             sendBody(ByteBuffer.allocate(1 + 2 * Long.BYTES)
@@ -89,6 +96,9 @@ final class DatagramLink {
         if (peerAddress != null) {
             policy.recordSent(nextPacketNumber, flushNanos);
             byte[] datagram = sendCipher.encryptBody(localId, nextPacketNumber++, body);
+            if (body[0] == FragmentEncoder.FRAGMENT) {
+                retransmission.recordSent(datagram);
+            }
             counters.sentBytes.add(datagram.length);
             counters.sentDatagramCount.increment();
             socket.accept(datagram, peerAddress);
@@ -103,6 +113,7 @@ final class DatagramLink {
         }
         counters.receivedBytes.add(datagram.length);
         long packetNumber = DatagramCipher.getPacketNumber(datagram);
+        retransmission.recordReceived(packetNumber, System.nanoTime());
         if (packetNumber > highestReceivedNumber) {
             // A reordered packet counts as missing, too.
             long gap = highestReceivedNumber < 0 ? 0 : packetNumber - highestReceivedNumber - 1;
@@ -119,6 +130,14 @@ final class DatagramLink {
                 policy.handleFeedback(feedback.getLong(), feedback.getLong(), System.nanoTime());
             }
             default -> throw new IllegalArgumentException("unknown datagram type " + body[0]);
+        }
+    }
+
+    void handleRetransmissionMessage(byte[] message) {
+        byte[] datagram = retransmission.handleMessage(message, System.nanoTime());
+        byte[] fragment = datagram == null || receiveCipher == null ? null : receiveCipher.decryptDatagram(datagram);
+        if (fragment != null) {
+            decoder.handleFragment(fragment);
         }
     }
 

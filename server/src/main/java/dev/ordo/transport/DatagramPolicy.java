@@ -74,9 +74,13 @@ final class DatagramPolicy {
         }
     }
 
+    boolean isSuspended(long nowNanos) {
+        return nowNanos - progressDeadlineNanos >= 0 || nowNanos - resumptionNanos < 0;
+    }
+
     /** Returns whether a message of {@code byteCount} bytes may be sent in datagrams, and charges for it if so. */
     boolean admitMessage(int byteCount, long nowNanos) {
-        if (nowNanos - progressDeadlineNanos >= 0 || nowNanos - resumptionNanos < 0) {
+        if (isSuspended(nowNanos)) {
             return false;
         }
         long debtNanos = Math.max(0, budgetNanos - nowNanos) + byteCount * 1_000_000_000L / MAX_BYTES_PER_SECOND;

@@ -40,6 +40,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
     private final DatagramChannel socket;
     private final Channel channel;
     private final Transport.Receiver receiver;
+    private final DatagramRetransmission.Fallback fallback;
     private final TransportCounters counters;
     private final Map<Integer, DatagramLink> links = new HashMap<>();
 
@@ -48,11 +49,13 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
             DatagramChannel socket,
             boolean isProxied,
             Transport.Receiver receiver,
+            DatagramRetransmission.Fallback fallback,
             TransportCounters counters) {
         this.localId = localId;
         this.socket = socket;
         this.isProxied = isProxied;
         this.receiver = receiver;
+        this.fallback = fallback;
         this.counters = counters;
         channel = new NioDatagramChannel(socket);
     }
@@ -63,6 +66,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
             InetSocketAddress address,
             boolean isProxied,
             Transport.Receiver receiver,
+            DatagramRetransmission.Fallback fallback,
             TransportCounters counters)
             throws IOException {
         DatagramChannel socket = DatagramChannel.open();
@@ -75,7 +79,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
                 socket.close();
                 return Optional.empty();
             }
-            return Optional.of(new DatagramPort(localId, socket.bind(address), isProxied, receiver, counters));
+            return Optional.of(new DatagramPort(localId, socket.bind(address), isProxied, receiver, fallback, counters));
         } catch (IOException exception) {
             socket.close();
             throw exception;
@@ -103,7 +107,7 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
                 ? new InetSocketAddress(peerAddress.getAddress(), peerAddress.getPort() + peerId)
                 : peerAddress;
         DatagramLink link =
-                new DatagramLink(localId, peerId, sendSecret, destination, this::sendDatagram, receiver, counters);
+                new DatagramLink(localId, peerId, sendSecret, destination, this::sendDatagram, receiver, fallback, counters);
         links.put(peerId, link);
         return link;
     }
@@ -116,6 +120,13 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
     boolean offerMessage(int peerId, int topic, byte[] message) {
         DatagramLink link = links.get(peerId);
         return link != null && link.offerMessage(topic, message, System.nanoTime());
+    }
+
+    void handleRetransmissionMessage(int peerId, byte[] message) {
+        DatagramLink link = links.get(peerId);
+        if (link != null) {
+            link.handleRetransmissionMessage(message);
+        }
     }
 
     void flush() {

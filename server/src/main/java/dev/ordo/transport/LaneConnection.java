@@ -1,5 +1,6 @@
 package dev.ordo.transport;
 
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
 final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOGGER = LoggerFactory.getLogger(LaneConnection.class);
     private static final long KEEPALIVE_INTERVAL_MILLIS = 400;
-    private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
     private static final int SECRET_TOPIC = 255;
     private static final int INITIAL_BATCH_BYTES = 4096;
     /** A longer message is not copied into the batch. */
@@ -48,11 +48,11 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
         this.counters = counters;
     }
 
-    void addHandlers(ChannelPipeline pipeline) {
+    void addHandlers(ChannelPipeline pipeline, Duration silenceTimeout) {
         int maxQueuedBytes = lane.getMaxQueuedBytes();
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
         pipeline.addLast(
-                new IdleStateHandler(SILENCE_TIMEOUT_MILLIS / 2, KEEPALIVE_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
+                new IdleStateHandler(silenceTimeout.toMillis() / 2, KEEPALIVE_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
                 Channels.createFrameDecoder(1 + Transport.MAX_MESSAGE_BYTES),
                 this);
     }
@@ -129,7 +129,7 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
             writeBuffer(Unpooled.copyInt(0));
         } else if (!idleEvent.isFirst()) {
             // The first event may only mean that this process was paused.
-            LOGGER.debug("Site {} was silent on lane {} for {} ms", peerId, lane, SILENCE_TIMEOUT_MILLIS);
+            LOGGER.debug("Site {} was silent on lane {}", peerId, lane);
             close();
         }
     }

@@ -62,6 +62,7 @@ public final class Transport implements BulkTransport, Closeable {
     private static final Duration REDIAL_DELAY = Duration.ofMillis(100);
     private static final Duration REFUSED_REDIAL_DELAY = Duration.ofSeconds(1);
     private static final Duration LOWER_ID_REDIAL_DELAY = Duration.ofSeconds(3);
+    private static final int RETRANSMISSION_TOPIC = 254;
     private static final int MAX_LOGGED_CAUSE_LENGTH = 300;
     private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 512;
 
@@ -100,6 +101,8 @@ public final class Transport implements BulkTransport, Closeable {
     private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
     private volatile @Nullable Handler replicaHandler;
+    private volatile Runnable congestionListener = () -> {};
+    private volatile Duration silenceTimeout = Duration.ofSeconds(2);
     private volatile IntConsumer disconnectListener = _ -> {};
 
     /** Binds {@code listenAddress}. No connection is made or accepted before {@link #start}. */
@@ -132,7 +135,7 @@ public final class Transport implements BulkTransport, Closeable {
     public boolean enableDatagrams(boolean isProxied) throws IOException {
         InetSocketAddress address = (InetSocketAddress) listener.getLocalAddress();
         try {
-            datagrams = DatagramPort.open(localId, address, isProxied, receiver, counters)
+            datagrams = DatagramPort.open(localId, address, isProxied, receiver, new TcpFallback(), counters)
                     .orElse(null);
         } catch (IOException exception) {
             throw new IOException("cannot listen for UDP on %s: %s".formatted(address, exception), exception);
@@ -177,12 +180,16 @@ public final class Transport implements BulkTransport, Closeable {
     /**
      * Queues {@code message} until {@link #flush}. The array must not be modified afterwards. Protocol thread only.
      *
-     * @param topic 0 to 254; tells the receiver which component the message is for
+     * @param topic 0 to 253; tells the receiver which component the message is for
      */
     public void send(int peerId, Lane lane, int topic, byte[] message) {
         if (datagrams != null && lane != Lane.CATCH_UP && datagrams.offerMessage(peerId, topic, message)) {
             return;
         }
+        sendOverTcp(peerId, lane, topic, message);
+    }
+
+    private void sendOverTcp(int peerId, Lane lane, int topic, byte[] message) {
         LaneConnection connection = connections.get(getConnectionIndex(peerId, lane));
         if (connection == null || !connection.canSend()) {
             counters.droppedMessageCount.increment();
@@ -381,9 +388,39 @@ public final class Transport implements BulkTransport, Closeable {
         disconnectListener = listener;
     }
 
+    /** Sets the listener that runs on the protocol thread while a burst of lost datagrams is being retransmitted. */
+    public void setCongestionListener(Runnable listener) {
+        congestionListener = listener;
+    }
+
+    /** Sets the silence after which later connections are closed. */
+    public void setSilenceTimeout(Duration timeout) {
+        silenceTimeout = timeout;
+    }
+
+    private void receiveOnProtocolThread(int peerId, int topic, byte[] message) {
+        if (topic != RETRANSMISSION_TOPIC) {
+            receiver.receiveMessage(peerId, topic, message);
+        } else if (datagrams != null) {
+            datagrams.handleRetransmissionMessage(peerId, message);
+        }
+    }
+
+    private final class TcpFallback implements DatagramRetransmission.Fallback {
+        @Override
+        public void sendRetransmissionMessage(int peerId, Lane lane, byte[] message) {
+            sendOverTcp(peerId, lane, RETRANSMISSION_TOPIC, message);
+        }
+
+        @Override
+        public void reportCongestion() {
+            congestionListener.run();
+        }
+    }
+
     private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane, boolean isDialer) {
-        LaneConnection connection = new LaneConnection(peerId, lane, pipeline.channel(), receiver, counters);
-        connection.addHandlers(pipeline);
+        LaneConnection connection = new LaneConnection(peerId, lane, pipeline.channel(), lane == Lane.CATCH_UP ? receiver : this::receiveOnProtocolThread, counters);
+        connection.addHandlers(pipeline, silenceTimeout);
         if (lane == Lane.CONTROL && datagrams != null) {
             connection.startDatagramLink(datagrams, isDialer);
         }

@@ -1,5 +1,6 @@
 package dev.ordo.transport;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -75,6 +76,7 @@ class DatagramLinkTest {
                 null,
                 (_, _) -> {},
                 (_, _, message) -> messages.add(message),
+                new RecordingFallback(),
                 new TransportCounters());
         link.setReceiveSecret(secret);
         List<byte[]> bodies = new ArrayList<>();
@@ -95,6 +97,51 @@ class DatagramLinkTest {
         link.handleDatagram(datagram, source);
         link.handleDatagram(datagram, source);
         assertThat(messages).containsExactly(new byte[] {42, 43});
+    }
+
+    private static final class RecordingFallback implements DatagramRetransmission.Fallback {
+        final List<byte[]> messages = new ArrayList<>();
+        boolean isCongested;
+
+        @Override
+        public void sendRetransmissionMessage(int peerId, Lane lane, byte[] message) {
+            messages.add(message);
+        }
+
+        @Override
+        public void reportCongestion() {
+            isCongested = true;
+        }
+    }
+
+    @Test
+    void retransmitsExactlyTheLostDatagrams() {
+        RecordingFallback fromSender = new RecordingFallback();
+        RecordingFallback fromReceiver = new RecordingFallback();
+        DatagramRetransmission sender = new DatagramRetransmission(2, 11, fromSender, 0);
+        DatagramRetransmission receiver = new DatagramRetransmission(1, 22, fromReceiver, 0);
+        receiver.setReceiveId(11);
+        DatagramCipher cipher = new DatagramCipher(DatagramPort.generateSecret());
+        List<Long> lostNumbers = new ArrayList<>();
+        for (long number = 0; number < 1000; number++) {
+            sender.recordSent(cipher.encryptBody(1, number, new byte[1]));
+            if (number % 50 == 7 || number >= 900) {
+                lostNumbers.add(number);
+            } else {
+                receiver.recordReceived(number, 0);
+            }
+        }
+        assertThat(fromReceiver.isCongested).as("at a loss of one in fifty").isFalse();
+        sender.announceTail();
+        assertThat(receiver.handleMessage(fromSender.messages.removeFirst(), 0)).isNull();
+        fromReceiver.messages.forEach(gap -> assertThat(sender.handleMessage(gap, 0)).isNull());
+
+        assertThat(fromReceiver.isCongested).isTrue();
+        assertThat(fromSender.messages)
+                .map(copy -> DatagramCipher.getPacketNumber(Objects.requireNonNull(receiver.handleMessage(copy, 0))))
+                .isEqualTo(lostNumbers);
+        receiver.setReceiveId(33);
+        assertThat(receiver.handleMessage(fromSender.messages.getFirst(), 0)).as("on a later connection").isNull();
     }
 
     @Test

@@ -1,13 +1,13 @@
 package dev.ordo.coordinator.admission;
 
-import dev.ordo.broadcast.Configuration;
+import dev.ordo.statemachine.ReplicaTable;
 
 /** Compares this site's part of the recent order with that of the other busy sites. Runs on the scheduler. */
 final class TrafficShare {
     private static final double DECAY = 0.9;
 
     private final int siteId;
-    private final double[] messageCountBySite = new double[Configuration.MAX_SITE_ID + 1];
+    private final double[] messageCountBySite = new double[ReplicaTable.MAX_REPLICA_ID + 1];
 
     TrafficShare(int siteId) {
         this.siteId = siteId;
