@@ -43,8 +43,8 @@ final class CongestionController {
     /** The completion rate is averaged over several round trips. With a shorter average, the sites' windows oscillate. */
     private static final long RATE_PERIOD_NANOS = 5 * TARGET_DELAY_NANOS;
 
-    /** A backlog must shrink by 2% within this many saturated samples. */
-    private static final int OVERLOAD_SAMPLE_COUNT = 10;
+    /** A backlog must shrink by 2% within this time of saturation. */
+    private static final long BACKLOG_PERIOD_NANOS = 5 * TARGET_DELAY_NANOS;
 
     /** An overload ends after this long without a queue, or three times as long while the window is still too small. */
     private static final long RECOVERY_NANOS = 5 * TARGET_DELAY_NANOS;
@@ -71,7 +71,7 @@ final class CongestionController {
     private double rateNanos;
     private long sampleNanos;
 
-    private int saturatedSampleCount;
+    private long saturationNanos;
     private long firstPendingBytes;
     private boolean isOverloaded;
     private long saturatedNanos;
@@ -133,13 +133,13 @@ final class CongestionController {
             rateNanos = 0; // The rate was the load's or the window's, and not the bottleneck's.
         }
         windowBytes = Math.max((long) nextBytes, MIN_WINDOW_BYTES);
+        sampleNanos = nowNanos;
     }
 
     private void updateRate(LatencySample payloads, long nowNanos) {
         // Time before the first sample may have been a stall, which says nothing about the capacity.
         long elapsedNanos = rateNanos == 0 ? Math.min(nowNanos - sampleNanos, baseLatencyNanos + TARGET_DELAY_NANOS) : nowNanos - sampleNanos;
         double weight = rateNanos == 0 ? 0 : (double) RATE_PERIOD_NANOS / (RATE_PERIOD_NANOS + elapsedNanos);
-        sampleNanos = nowNanos;
         rateBytes = weight * rateBytes + (double) payloads.byteCount();
         rateMessageCount = weight * rateMessageCount + payloads.messageCount();
         rateNanos = weight * rateNanos + (double) Math.max(elapsedNanos, SAMPLE_INTERVAL_NANOS);
@@ -174,10 +174,15 @@ final class CongestionController {
         }
         isOverloaded &= nowNanos - saturatedNanos < (nowNanos - refusalNanos < RECOVERY_NANOS ? 3 : 1) * RECOVERY_NANOS;
         if (sample.backlogWaitNanos() < TARGET_DELAY_NANOS / 4) {
-            saturatedSampleCount = 0;
-        } else if (isSaturated && saturatedSampleCount++ % OVERLOAD_SAMPLE_COUNT == 0) {
-            isOverloaded |= saturatedSampleCount > 1 && sample.pendingBytes() > firstPendingBytes - firstPendingBytes / 50;
-            firstPendingBytes = sample.pendingBytes();
+            saturationNanos = 0;
+        } else if (isSaturated) {
+            if (saturationNanos > BACKLOG_PERIOD_NANOS) {
+                isOverloaded |= sample.pendingBytes() > firstPendingBytes - firstPendingBytes / 50;
+                saturationNanos = 0;
+            }
+            firstPendingBytes = saturationNanos == 0 ? sample.pendingBytes() : firstPendingBytes;
+            // Slow links complete payloads in bursts, but a longer gap is a stall.
+            saturationNanos += Math.min(nowNanos - sampleNanos, saturationNanos == 0 ? 1 : 3 * SAMPLE_INTERVAL_NANOS);
         }
     }
 }
