@@ -136,7 +136,7 @@ final class LogRepair {
             byteCount += entry.estimateBytes();
         }
         meanEntryBytes = byteCount / entries.size();
-        boolean isTimely = site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 4;
+        boolean isTimely = site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 2;
         windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
         requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, isTimely || windowBytes >= site.settings.getMaxBatchBytes() ? 2 : 1);
     }
@@ -261,7 +261,7 @@ final class LogRepair {
         }
         if (bestPeer != null) {
             source = bestPeer;
-            windowBytes = isCongested || hasTimedOut || !bestPeer.isPrompt() ? MIN_WINDOW_BYTES : Integer.MAX_VALUE;
+            windowBytes = isCongested || hasTimedOut ? MIN_WINDOW_BYTES : Integer.MAX_VALUE;
             hasTimedOut = false;
             nextSeqno = getFirstNeededSeqno(bestPeer);
             goalSeqno = bestPeer.lastPosition.seqno();

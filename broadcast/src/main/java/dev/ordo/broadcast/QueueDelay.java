@@ -13,6 +13,7 @@ final class QueueDelay {
     private long resetNanos;
     private long baseLatencyNanos = Long.MAX_VALUE;
     private long sampleStartNanos;
+    private long sampleEndNanos;
     private long sampleMinimumNanos = Long.MAX_VALUE;
     private long delayNanos;
 
@@ -44,8 +45,10 @@ final class QueueDelay {
         sampleMinimumNanos = Math.min(sampleMinimumNanos, nowNanos - sentNanos);
         if (nowNanos - sampleStartNanos >= sampleNanos) {
             // It falls gradually, because a controlled queue empties for moments.
+            long decayedNanos = (long) (delayNanos * Math.max(0, 1 - (double) (nowNanos - sampleEndNanos) / (2 * maxDelayNanos)));
+            sampleEndNanos = nowNanos;
             delayNanos = Math.clamp(
-                    sampleMinimumNanos - baseLatencyNanos - toleranceNanos, delayNanos * 3 / 4, maxDelayNanos);
+                    sampleMinimumNanos - baseLatencyNanos - toleranceNanos, decayedNanos, maxDelayNanos);
             sampleMinimumNanos = Long.MAX_VALUE;
         }
     }

@@ -13,6 +13,7 @@ final class Submissions {
 
     private static final long SLOW_TRANSFER_NANOS_PER_BYTE = 8000;
 
+    private static final int MAX_CHEAP_RESUBMISSION_BYTES = 16 << 10;
     private static final int MAX_BACKOFF_FACTOR = 3;
 
     private record SentPayload(Payload payload, long sentNanos) {}
@@ -136,7 +137,7 @@ final class Submissions {
             progressNanos = site.getNowNanos();
             timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
             // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
-            boolean mayBeQueued = timeoutCount == 1 || (timeoutCount < MAX_BACKOFF_FACTOR && site.isCongested());
+            boolean mayBeQueued = timeoutCount == 1 || (timeoutCount < MAX_BACKOFF_FACTOR && site.isCongested() && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES);
             List<Payload> payloads = mayBeQueued && !unorderedPayloads.isEmpty() ? List.of(unorderedPayloads.getLast()) : unorderedPayloads;
             site.resubmittedPayloadCount += payloads.size();
             payloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));

@@ -77,6 +77,9 @@ class CodecTest {
                 // Release 0.1.0 ends its heartbeats here.
                 assertThat(((Message.Heartbeat) MessageCodec.decode(prefix)).seenIncarnation())
                         .isZero();
+            } else if (message instanceof Message.LogRequest && length == 4) {
+                // It knows no maxBytes either.
+                assertThat(MessageCodec.decode(prefix)).isEqualTo(new Message.LogRequest(10, 13, Long.MAX_VALUE));
             } else {
                 assertThatThrownBy(() -> MessageCodec.decode(prefix)).isInstanceOf(WireFormatException.class);
             }
