@@ -7,9 +7,9 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The view number, the vote and the {@link Role}.
+ * The {@link Role}, and the policy that decides when to campaign. {@link Ballot} holds the rules that keep votes safe.
  *
- * <p>Votes follow Raft's rules. The pre-vote travels in the heartbeats: a site campaigns only while a majority reports
+ * <p>The pre-vote travels in the heartbeats: a site campaigns only while a majority reports
  * that it seeks a sequencer. All sites rank the possible candidates from the same reports, and the first one campaigns
  * at once, so that votes rarely split.
  */
@@ -34,21 +34,16 @@ final class Election {
     private final Peers peers;
     private final ReplicatedLog log;
     private final DiskQueue disk;
-    private Vote vote;
+    private final FailureDetector detector;
+    private final Ballot ballot;
     private Role role = Role.FOLLOWER;
-    /** False from start-up until the site has rejoined or resumed. Until then it neither votes nor acks. */
-    private boolean isVoting;
     /** The sequencer of the current view, or 0 if it is unknown or has resigned. */
     private int sequencerId;
 
-    private boolean hasRejoinVote;
     private View.Reason reason = View.Reason.STARTUP;
-    /** The answer to send once the vote is durable. */
-    private @Nullable VoteGrant unsentGrant;
 
     private long viewEnteredNanos;
     private long grantedNanos;
-    private long grantSet;
     private long requestedNanos;
     private long campaignDeadlineNanos;
     private int failedCampaignCount;
@@ -62,28 +57,27 @@ final class Election {
     /** The last view whose sequencer this site has known, or the view in which it started. */
     private long decidedView;
 
-    private long congestionNanos;
-    private long congestionCheckNanos;
     private int previousRank;
     private long randomDelayNanos;
     private @Nullable Handover handover;
     private long handoverNanos;
 
-    Election(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Vote vote) {
+    Election(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Vote storedVote) {
         this.site = site;
         this.peers = peers;
         this.log = log;
         this.disk = disk;
-        this.vote = vote;
-        this.decidedView = vote.view();
+        this.detector = new FailureDetector(site, peers, log);
+        this.ballot = new Ballot(site, log, disk, storedVote);
+        this.decidedView = storedVote.view();
     }
 
     Vote getVote() {
-        return vote;
+        return ballot.getVote();
     }
 
     long getView() {
-        return vote.view();
+        return getVote().view();
     }
 
     Role getRole() {
@@ -91,7 +85,7 @@ final class Election {
     }
 
     boolean isVoting() {
-        return isVoting;
+        return ballot.isVoting();
     }
 
     int getSequencerId() {
@@ -105,17 +99,17 @@ final class Election {
 
     boolean hasWorkingSequencer() {
         return role == Role.SEQUENCER
-                || (sequencerId != 0 && peers.get(sequencerId).isAlive());
+                || (sequencerId != 0 && detector.isSequencerAlive(peers.get(sequencerId)));
     }
 
     /** Returns whether the peer is connected, and is not unresponsive while a majority answers on time. */
     boolean isAvailable(Peer peer) {
-        return peer.isConnected && !isSuspected(peer);
+        return peer.isConnected && !detector.isSuspected(peer);
     }
 
     /** Returns whether the sequencer's assignments are held back, so that the logs stand still for an election. */
     boolean suspectsSequencer() {
-        return role == Role.FOLLOWER && sequencerId != 0 && isSuspected(peers.get(sequencerId));
+        return role == Role.FOLLOWER && sequencerId != 0 && detector.isSuspected(peers.get(sequencerId));
     }
 
     /**
@@ -128,7 +122,7 @@ final class Election {
                 && hasWorkingSequencer()
                 && log.isMajority(peers.selectWithSelf(other -> other.isConnected
                         && other.getStanding().seeksSequencer()
-                        && other.getStanding().view() == vote.view()));
+                        && other.getStanding().view() == getView()));
     }
 
     /**
@@ -148,41 +142,34 @@ final class Election {
                 != SiteSet.EMPTY;
     }
 
+    boolean isCongested() {
+        return detector.isCongested();
+    }
+
     /** Returns this site's pre-vote. */
     boolean seeksSequencer() {
-        return isVoting
+        return ballot.isVoting()
                 && role == Role.FOLLOWER
                 && disk.isVoteDurable()
                 && (!hasWorkingSequencer() || suspectsSequencer())
                 && !awaitsCandidate();
     }
 
-    /** Records that the disk has lost promises, unless the rejoin has already made up for that. */
     void markSuspect() {
-        if (!hasRejoinVote) {
-            writeVote(vote.markSuspect());
-        }
+        ballot.markSuspect();
     }
 
-    /** Starts voting with the promises on disk. */
     void resumeVoting() {
-        isVoting = true;
+        ballot.resumeVoting();
     }
 
-    /**
-     * Clears the suspicion, and starts voting once that is durable. An earlier incarnation may have voted in the current
-     * view, so this one does not.
-     */
     void startVotingAfterRejoin() {
-        if (!hasRejoinVote) {
-            hasRejoinVote = true;
-            writeVote(new Vote(vote.view(), vote.candidateSiteId() == 0 ? site.id : vote.candidateSiteId(), false));
-        }
+        ballot.startVotingAfterRejoin();
     }
 
     /** Moves to {@code view} if it is higher than the current one. */
     void observeView(long view) {
-        if (view > vote.view()) {
+        if (view > getView()) {
             enterView(view, 0);
         }
     }
@@ -190,7 +177,7 @@ final class Election {
     /** Records that a peer acts as the sequencer of {@code view}. Returns whether that is the current view. */
     boolean observeSequencer(Peer peer, long view) {
         observeView(view);
-        if (view != vote.view()) {
+        if (view != getView()) {
             return false;
         }
         if (sequencerId != 0 && sequencerId != peer.id) {
@@ -211,29 +198,22 @@ final class Election {
             return;
         }
         observeView(standing.view());
-        if (peer.id == sequencerId && standing.view() == vote.view() && standing.role() == Role.FOLLOWER) {
+        if (peer.id == sequencerId && standing.view() == getView() && standing.role() == Role.FOLLOWER) {
             sequencerId = 0;
             reason = View.Reason.SEQUENCER_RESIGNED;
         }
     }
 
     void handleVoteRequest(Peer candidate, VoteRequest request) {
-        boolean isAcceptable = isVoting && !log.getLastPosition().isAfter(request.lastPosition());
-        if (request.view() > vote.view()) {
-            enterView(request.view(), isAcceptable ? candidate.id : 0);
-        } else if (request.view() == vote.view() && isAcceptable && vote.candidateSiteId() == 0) {
-            writeVote(new Vote(vote.view(), candidate.id, vote.isSuspect()));
+        if (request.view() > getView()) {
+            leaveView();
         }
-        if (isAcceptable && request.view() == vote.view() && vote.candidateSiteId() == candidate.id) {
-            unsentGrant = new VoteGrant(vote.view(), request.incarnation());
-        }
+        ballot.handleVoteRequest(candidate.id, request);
     }
 
     void handleVoteGrant(Peer voter, VoteGrant grant) {
         voter.voteView = Math.max(voter.voteView, grant.view());
-        if (role == Role.CANDIDATE && grant.view() == vote.view() && grant.candidateIncarnation() == site.incarnation) {
-            grantSet |= SiteSet.of(voter.id);
-        }
+        ballot.handleVoteGrant(voter.id, grant);
     }
 
     void handleHandover(Handover request) {
@@ -257,15 +237,14 @@ final class Election {
             resign();
         } else if (peers.select(peer -> isAvailable(peer) && peer.lastPosition.isAfter(lastPosition))
                 == SiteSet.EMPTY) {
-            campaign(vote.view() + 1, View.Reason.SEQUENCER_RESIGNED);
+            campaign(getView() + 1, View.Reason.SEQUENCER_RESIGNED);
         }
     }
 
     /** Takes the first view of the next generation, without votes. */
     void forceCampaign() {
-        long generation = LogPosition.getGeneration(vote.view()) + 1;
-        vote = new Vote(vote.view(), vote.candidateSiteId(), false);
-        isVoting = true;
+        long generation = LogPosition.getGeneration(getView()) + 1;
+        ballot.forceVoting();
         campaign(generation * LogPosition.VIEWS_PER_GENERATION, View.Reason.FORCED);
     }
 
@@ -274,19 +253,18 @@ final class Election {
         if (!disk.isVoteDurable()) {
             return false;
         }
-        isVoting |= hasRejoinVote;
-        if (unsentGrant != null) {
-            peers.send(peers.get(vote.candidateSiteId()), Channel.CONTROL, unsentGrant);
-            unsentGrant = null;
+        VoteGrant grant = ballot.takeDurableGrant();
+        if (grant != null) {
+            peers.send(peers.get(getVote().candidateSiteId()), Channel.CONTROL, grant);
             grantedNanos = site.getNowNanos();
         }
         if (role != Role.CANDIDATE) {
             return false;
         }
-        if (reason == View.Reason.FORCED || log.isMajority(grantSet | SiteSet.of(site.id))) {
+        if (reason == View.Reason.FORCED || ballot.hasQuorum()) {
             role = Role.SEQUENCER;
             sequencerId = site.id;
-            decidedView = vote.view();
+            decidedView = getView();
             majorityNanos = site.getNowNanos();
             failedCampaignCount = 0;
             return true;
@@ -297,7 +275,7 @@ final class Election {
 
     /** Campaigns or resigns when it is time to. */
     void runTimers(boolean isEligible, long placementCostMillis) {
-        trackCongestion();
+        detector.runTimers();
         if (role != Role.SEQUENCER
                 || log.isMajority(peers.selectWithSelf(
                         peer -> peer.isConnected && peer.getStanding().isVoting()))) {
@@ -308,8 +286,8 @@ final class Election {
         Candidacy candidacy = new Candidacy(log.getLastPosition(), placementCostMillis, site.id);
         if (role == Role.CANDIDATE && reason != View.Reason.FORCED) {
             if (isFirstCampaignOverdue() && outranksRivals(candidacy)) {
-                campaign(vote.view() + 1, reason); // The votes are split, and the pre-votes still hold.
-            } else if (!canStillWin()) {
+                campaign(getView() + 1, reason); // The votes are split, and the pre-votes still hold.
+            } else if (!canReachQuorum()) {
                 role = Role.FOLLOWER;
             }
         }
@@ -328,33 +306,11 @@ final class Election {
         if (request == null) {
             return;
         }
-        if (request.lastPosition().view() != vote.view() || !site.isRecent(handoverNanos)) {
+        if (request.lastPosition().view() != getView() || !site.isRecent(handoverNanos)) {
             handover = null;
         } else if (isEligible && !request.lastPosition().isAfter(log.getLastPosition())) {
-            campaign(vote.view() + 1, request.reason());
+            campaign(getView() + 1, request.reason());
         }
-    }
-
-    /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */
-    private boolean isSuspected(Peer peer) {
-        return !peer.isResponsive() && congestionNanos == 0 && isMajorityPrompt();
-    }
-
-    /** Returns whether a majority's links have been slow lately, so that no site's links can be judged. */
-    boolean isCongested() {
-        return congestionNanos > 0;
-    }
-
-    private boolean isMajorityPrompt() {
-        return log.isMajority(peers.selectWithSelf(peer -> peer.isPrompt() && peer.isResponsive()));
-    }
-
-    /** Queues drain at different times, so no peer is suspected for as long as a connected majority was late. */
-    private void trackCongestion() {
-        boolean isCongested = !isMajorityPrompt() && log.isMajority(peers.selectWithSelf(peer -> site.isRecent(peer.heardDirectlyNanos)));
-        long elapsedNanos = Math.min(site.getNanosSince(congestionCheckNanos), site.failureTimeoutNanos);
-        congestionCheckNanos = site.getNowNanos();
-        congestionNanos = Math.clamp(congestionNanos + (isCongested ? elapsedNanos : -elapsedNanos), 0, 3 * site.failureTimeoutNanos);
     }
 
     private boolean hasDirectMajority(int siteId, long[] roundTripMicros) {
@@ -366,12 +322,12 @@ final class Election {
         for (Peer peer : peers.getAll()) {
             SiteReport.Standing standing = peer.getStanding();
             // A request follows the candidate's sync, which never ends if its disk has just stalled.
-            boolean isSupported = vote.candidateSiteId() == 0
+            boolean isSupported = getVote().candidateSiteId() == 0
                     ? site.isRecent(viewEnteredNanos) && !log.getLastPosition().isAfter(peer.lastPosition)
-                    : vote.candidateSiteId() == peer.id;
-            boolean isCampaigning = standing.view() == vote.view()
+                    : getVote().candidateSiteId() == peer.id;
+            boolean isCampaigning = standing.view() == getView()
                     ? standing.role() == Role.CANDIDATE
-                    : vote.candidateSiteId() == peer.id && site.isRecent(grantedNanos);
+                    : getVote().candidateSiteId() == peer.id && site.isRecent(grantedNanos);
             if (isAvailable(peer) && isSupported && isCampaigning) {
                 return true;
             }
@@ -380,9 +336,9 @@ final class Election {
     }
 
     /** Returns whether a majority remains without the sites that are silent, have a later log, or support another. */
-    private boolean canStillWin() {
+    private boolean canReachQuorum() {
         LogPosition lastPosition = log.getLastPosition();
-        return log.isMajority(grantSet
+        return log.isMajority(ballot.getGrantSet()
                 | peers.selectWithSelf(
                         peer -> peer.isAlive() && !peer.lastPosition.isAfter(lastPosition) && !hasDeclined(peer)));
     }
@@ -390,13 +346,13 @@ final class Election {
     /** A site that has heard of this campaign and may still vote for it does not seek a sequencer. */
     private boolean hasDeclined(Peer peer) {
         SiteReport.Standing standing = peer.getStanding();
-        return standing.view() == vote.view()
+        return standing.view() == getView()
                 && (standing.role() == Role.CANDIDATE || (standing.seeksSequencer() && isFirstCampaignOverdue()));
     }
 
     /** Returns whether this is the first election since the last sequencer, and its votes have had time to arrive. */
     private boolean isFirstCampaignOverdue() {
-        return vote.view() == decidedView + 1
+        return getView() == decidedView + 1
                 && disk.isVoteDurable()
                 && site.getNanosSince(viewEnteredNanos) > site.failureTimeoutNanos / 2;
     }
@@ -404,7 +360,7 @@ final class Election {
     /** Returns whether other sites campaign in this view too, and all of them rank lower. */
     private boolean outranksRivals(Candidacy own) {
         long rivalSet = peers.select(peer -> isAvailable(peer)
-                && peer.getStanding().view() == vote.view()
+                && peer.getStanding().view() == getView()
                 && peer.getStanding().role() == Role.CANDIDATE);
         long betterSet = peers.select(peer -> Candidacy.BEST_FIRST.compare(
                         new Candidacy(peer.lastPosition, peer.report.placementCostMillis(), peer.id), own)
@@ -416,7 +372,7 @@ final class Election {
         LogPosition lastPosition = log.getLastPosition();
         return log.isMajority(peers.selectWithSelf(peer -> peer.isConnected
                 && peer.getStanding().seeksSequencer()
-                && peer.getStanding().view() == vote.view()
+                && peer.getStanding().view() == getView()
                 && !peer.lastPosition.isAfter(lastPosition)));
     }
 
@@ -430,7 +386,7 @@ final class Election {
             randomDelayNanos = site.random.nextLong(turnNanos);
         }
         // After two failed elections the sites probably disagree on the ranks, so each turn gets a random part.
-        long delayNanos = vote.view() > decidedView + 1
+        long delayNanos = getView() > decidedView + 1
                 ? 2L * rank * turnNanos + randomDelayNanos
                 : rank * turnNanos + (rank == MAX_RANK ? randomDelayNanos : 0);
         // A suspected sequencer still extends the logs of the sites that have not pre-voted, which may change the
@@ -443,7 +399,7 @@ final class Election {
             delayNanos += site.failureTimeoutNanos / 4;
         }
         if (site.getNanosSince(preVotedNanos) >= delayNanos) {
-            campaign(vote.view() + 1, reason);
+            campaign(getView() + 1, reason);
         }
     }
 
@@ -464,7 +420,6 @@ final class Election {
         enterView(view, site.id);
         role = Role.CANDIDATE;
         reason = campaignReason;
-        grantSet = SiteSet.EMPTY;
         requestedNanos = 0;
         campaignDeadlineNanos = 0;
     }
@@ -481,23 +436,21 @@ final class Election {
         } else if (site.getNanosSince(requestedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
             requestedNanos = site.getNowNanos();
             peers.sendToAll(
-                    log.getVoterSet() & ~grantSet,
+                    log.getVoterSet() & ~ballot.getGrantSet(),
                     Channel.CONTROL,
-                    new VoteRequest(vote.view(), site.incarnation, log.getLastPosition()));
+                    new VoteRequest(getView(), site.incarnation, log.getLastPosition()));
         }
     }
 
     private void enterView(long view, int candidateSiteId) {
-        resign();
-        sequencerId = 0;
-        unsentGrant = null;
-        preVotedNanos = 0;
-        viewEnteredNanos = site.getNowNanos();
-        writeVote(new Vote(view, candidateSiteId, vote.isSuspect()));
+        leaveView();
+        ballot.enterView(view, candidateSiteId);
     }
 
-    private void writeVote(Vote nextVote) {
-        vote = nextVote;
-        disk.writeVote(nextVote);
+    private void leaveView() {
+        resign();
+        sequencerId = 0;
+        preVotedNanos = 0;
+        viewEnteredNanos = site.getNowNanos();
     }
 }

@@ -8,6 +8,9 @@ final class Peer {
     /** The round trip is the minimum over the last one or two windows of this many failure timeouts. */
     private static final int ROUND_TRIP_WINDOW_TIMEOUTS = 5;
 
+    /** A pause is remembered for this many failure timeouts. */
+    private static final int PAUSE_MEMORY_TIMEOUTS = 75;
+
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     final int id;
@@ -23,6 +26,8 @@ final class Peer {
 
     /** When a frame from it last arrived, by any route. */
     long heardNanos;
+    /** When its next frame is due: at once while it streams, and otherwise with its next heartbeat. */
+    long expectedNanos;
     /** When a frame from it last arrived on the direct link. */
     long heardDirectlyNanos;
     /** When its last report arrived. */
@@ -52,6 +57,9 @@ final class Peer {
     long avoidRepairUntilNanos;
 
     private final LocalSite site;
+    private long longestPauseNanos;
+    private long longestPauseEndNanos;
+    private long meanSilenceNanos;
     private long disconnectedNanos;
     private long incarnation;
     private long reportSentNanos;
@@ -106,6 +114,7 @@ final class Peer {
     void recordFrame(boolean isDirect) {
         // A dead process's last frames on other connections may arrive just after the disconnect.
         if (site.getNanosSince(disconnectedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
+            recordSilence(site.getNanosSince(heardNanos));
             heardNanos = site.getNowNanos();
             heardDirectlyNanos = isDirect ? heardNanos : heardDirectlyNanos;
         }
@@ -183,6 +192,24 @@ final class Peer {
     long estimateRoundTripNanos() {
         long roundTripNanos = getRoundTripNanos();
         return roundTripNanos == 0 ? site.failureTimeoutNanos : roundTripNanos;
+    }
+
+    /** Returns by how much its longest recent silence exceeded the heartbeat interval. */
+    long getRecentPauseNanos() {
+        return site.getNanosSince(longestPauseEndNanos) < PAUSE_MEMORY_TIMEOUTS * site.failureTimeoutNanos ? longestPauseNanos : 0;
+    }
+
+    private void recordSilence(long silenceNanos) {
+        long heartbeatIntervalNanos = site.settings.getHeartbeatIntervalNanos();
+        // A silence of several failure timeouts was a failure, which no timeout would have hidden.
+        if (silenceNanos - heartbeatIntervalNanos >= getRecentPauseNanos() && silenceNanos < 2 * site.failureTimeoutNanos) {
+            longestPauseNanos = silenceNanos - heartbeatIntervalNanos;
+            longestPauseEndNanos = site.getNowNanos();
+        } else if (silenceNanos - heartbeatIntervalNanos > getRecentPauseNanos() / 2 && silenceNanos < site.failureTimeoutNanos) {
+            longestPauseEndNanos = site.getNowNanos();
+        }
+        meanSilenceNanos += (Math.min(silenceNanos, heartbeatIntervalNanos) - meanSilenceNanos) / 16;
+        expectedNanos = site.getNowNanos() + Math.min(4 * meanSilenceNanos, heartbeatIntervalNanos);
     }
 
     private void recordRoundTrip(long roundTripNanos) {
