@@ -22,7 +22,8 @@ class FaultToleranceTest {
                 Scenario.OLD_DISK,
                 Scenario.WIPE_DISKS,
                 Scenario.KILL_ALL,
-                Scenario.OVERLOAD, Scenario.OVERLOAD_LINKS));
+                Scenario.OVERLOAD,
+                Scenario.OVERLOAD_LINKS));
         if (permitsDatagrams()) {
             scenarios.add(Scenario.PACKET_LOSS);
         }

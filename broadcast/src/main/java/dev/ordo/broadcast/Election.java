@@ -98,8 +98,7 @@ final class Election {
     }
 
     boolean hasWorkingSequencer() {
-        return role == Role.SEQUENCER
-                || (sequencerId != 0 && detector.isSequencerAlive(peers.get(sequencerId)));
+        return role == Role.SEQUENCER || (sequencerId != 0 && detector.isSequencerAlive(peers.get(sequencerId)));
     }
 
     /** Returns whether the peer is connected, and is not unresponsive while a majority answers on time. */

@@ -54,5 +54,4 @@ final class FailureDetector {
         congestionNanos = Math.clamp(
                 congestionNanos + (isCongested ? elapsedNanos : -elapsedNanos), 0, 3 * site.failureTimeoutNanos);
     }
-
 }

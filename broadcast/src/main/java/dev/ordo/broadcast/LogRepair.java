@@ -136,9 +136,14 @@ final class LogRepair {
             byteCount += entry.estimateBytes();
         }
         meanEntryBytes = byteCount / entries.size();
-        boolean isTimely = site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 2;
+        boolean isTimely =
+                site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 2;
         windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
-        requestRanges(peer, entries.getLast().seqno() + 1, range.lastSeqno, isTimely || windowBytes >= site.settings.getMaxBatchBytes() ? 2 : 1);
+        requestRanges(
+                peer,
+                entries.getLast().seqno() + 1,
+                range.lastSeqno,
+                isTimely || windowBytes >= site.settings.getMaxBatchBytes() ? 2 : 1);
     }
 
     /**
@@ -173,7 +178,9 @@ final class LogRepair {
             cancel();
             return true;
         }
-        while (ranges.size() < MAX_PENDING_RANGES && nextSeqno <= goalSeqno && (ranges.isEmpty() || (nextSeqno - ranges.firstKey()) * meanEntryBytes < windowBytes)) {
+        while (ranges.size() < MAX_PENDING_RANGES
+                && nextSeqno <= goalSeqno
+                && (ranges.isEmpty() || (nextSeqno - ranges.firstKey()) * meanEntryBytes < windowBytes)) {
             long lastSeqno = Math.min(goalSeqno, nextSeqno + getRangeLength() - 1);
             requestRanges(currentSource, nextSeqno, lastSeqno, 1);
             nextSeqno = lastSeqno + 1;
@@ -195,7 +202,10 @@ final class LogRepair {
             if (pending.getValue().response != null) {
                 isOvertaken = true;
             } else if (isOvertaken) {
-                peers.send(peer, Channel.CONTROL, new LogRequest(pending.getKey(), pending.getValue().lastSeqno, getMaxResponseBytes()));
+                peers.send(
+                        peer,
+                        Channel.CONTROL,
+                        new LogRequest(pending.getKey(), pending.getValue().lastSeqno, getMaxResponseBytes()));
             }
         }
     }
@@ -210,7 +220,10 @@ final class LogRepair {
         // A full pipeline itself delays the echoes at a site that has just started, and is costly to request again.
         return isDoubtful
                 && ranges.size() < MAX_PENDING_RANGES
-                && idleNanos >= currentSource.getRoundTripNanos() + site.settings.getHeartbeatIntervalNanos() + site.getQueueAllowanceNanos()
+                && idleNanos
+                        >= currentSource.getRoundTripNanos()
+                                + site.settings.getHeartbeatIntervalNanos()
+                                + site.getQueueAllowanceNanos()
                 && peers.select(peer -> canServe(peer) && peer.isPrompt() && !target.isAfter(peer.lastPosition))
                         != SiteSet.EMPTY;
     }

@@ -65,7 +65,10 @@ final class MessageCodec {
                                 (output, missing) ->
                                         writePayloadId(output.writeVarLong(missing.seqno()), missing.id()));
             case LogRequest request ->
-                writer.writeByte(LOG_REQUEST).writeVarLong(request.firstSeqno()).writeVarLong(request.lastSeqno()).writeVarLong(request.maxBytes());
+                writer.writeByte(LOG_REQUEST)
+                        .writeVarLong(request.firstSeqno())
+                        .writeVarLong(request.lastSeqno())
+                        .writeVarLong(request.maxBytes());
             case LogResponse response -> {
                 writer.writeByte(LOG_RESPONSE).writeVarLong(response.view()).writeVarLong(response.lastView());
                 writer.writeVarLong(response.firstSeqno()).writeList(response.entries(), EntryCodec::writeEntry);
@@ -112,7 +115,11 @@ final class MessageCodec {
                         reader.readSiteId(),
                         reader.readList(input ->
                                 new MissingPayload(input.readVarLong(), readPayloadId(input.readSiteId(), input))));
-            case LOG_REQUEST -> new LogRequest(reader.readVarLong(), reader.readVarLong(), reader.hasRemaining() ? reader.readVarLong() : Long.MAX_VALUE);
+            case LOG_REQUEST ->
+                new LogRequest(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.hasRemaining() ? reader.readVarLong() : Long.MAX_VALUE);
             case LOG_RESPONSE ->
                 new LogResponse(
                         reader.readVarLong(),

@@ -196,16 +196,20 @@ final class Peer {
 
     /** Returns by how much its longest recent silence exceeded the heartbeat interval. */
     long getRecentPauseNanos() {
-        return site.getNanosSince(longestPauseEndNanos) < PAUSE_MEMORY_TIMEOUTS * site.failureTimeoutNanos ? longestPauseNanos : 0;
+        return site.getNanosSince(longestPauseEndNanos) < PAUSE_MEMORY_TIMEOUTS * site.failureTimeoutNanos
+                ? longestPauseNanos
+                : 0;
     }
 
     private void recordSilence(long silenceNanos) {
         long heartbeatIntervalNanos = site.settings.getHeartbeatIntervalNanos();
         // A silence of several failure timeouts was a failure, which no timeout would have hidden.
-        if (silenceNanos - heartbeatIntervalNanos >= getRecentPauseNanos() && silenceNanos < 2 * site.failureTimeoutNanos) {
+        if (silenceNanos - heartbeatIntervalNanos >= getRecentPauseNanos()
+                && silenceNanos < 2 * site.failureTimeoutNanos) {
             longestPauseNanos = silenceNanos - heartbeatIntervalNanos;
             longestPauseEndNanos = site.getNowNanos();
-        } else if (silenceNanos - heartbeatIntervalNanos > getRecentPauseNanos() / 2 && silenceNanos < site.failureTimeoutNanos) {
+        } else if (silenceNanos - heartbeatIntervalNanos > getRecentPauseNanos() / 2
+                && silenceNanos < site.failureTimeoutNanos) {
             longestPauseEndNanos = site.getNowNanos();
         }
         meanSilenceNanos += (Math.min(silenceNanos, heartbeatIntervalNanos) - meanSilenceNanos) / 16;

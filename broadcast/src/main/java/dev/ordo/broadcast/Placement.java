@@ -71,7 +71,10 @@ final class Placement {
         } else if (disk.isStalled()) {
             handOver(View.Reason.DISK_STALLED);
         }
-        if (election.getRole() != Role.SEQUENCER || election.hasSufficientLinks() || !election.hasWellConnectedPeer() || election.isCongested()) {
+        if (election.getRole() != Role.SEQUENCER
+                || election.hasSufficientLinks()
+                || !election.hasWellConnectedPeer()
+                || election.isCongested()) {
             wellConnectedNanos = site.getNowNanos();
         } else if (!site.isRecent(wellConnectedNanos)) {
             handOver(View.Reason.PLACEMENT);

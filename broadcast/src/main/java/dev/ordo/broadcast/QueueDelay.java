@@ -45,10 +45,11 @@ final class QueueDelay {
         sampleMinimumNanos = Math.min(sampleMinimumNanos, nowNanos - sentNanos);
         if (nowNanos - sampleStartNanos >= sampleNanos) {
             // It falls gradually, because a controlled queue empties for moments.
-            long decayedNanos = (long) (delayNanos * Math.max(0, 1 - (double) (nowNanos - sampleEndNanos) / (2 * maxDelayNanos)));
+            long decayedNanos =
+                    (long) (delayNanos * Math.max(0, 1 - (double) (nowNanos - sampleEndNanos) / (2 * maxDelayNanos)));
             sampleEndNanos = nowNanos;
-            delayNanos = Math.clamp(
-                    sampleMinimumNanos - baseLatencyNanos - toleranceNanos, decayedNanos, maxDelayNanos);
+            delayNanos =
+                    Math.clamp(sampleMinimumNanos - baseLatencyNanos - toleranceNanos, decayedNanos, maxDelayNanos);
             sampleMinimumNanos = Long.MAX_VALUE;
         }
     }

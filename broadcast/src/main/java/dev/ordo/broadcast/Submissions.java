@@ -137,8 +137,13 @@ final class Submissions {
             progressNanos = site.getNowNanos();
             timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
             // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
-            boolean mayBeQueued = timeoutCount == 1 || (timeoutCount < MAX_BACKOFF_FACTOR && site.isCongested() && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES);
-            List<Payload> payloads = mayBeQueued && !unorderedPayloads.isEmpty() ? List.of(unorderedPayloads.getLast()) : unorderedPayloads;
+            boolean mayBeQueued = timeoutCount == 1
+                    || (timeoutCount < MAX_BACKOFF_FACTOR
+                            && site.isCongested()
+                            && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES);
+            List<Payload> payloads = mayBeQueued && !unorderedPayloads.isEmpty()
+                    ? List.of(unorderedPayloads.getLast())
+                    : unorderedPayloads;
             site.resubmittedPayloadCount += payloads.size();
             payloads.forEach(payload -> send(payload, SiteSet.of(election.getSequencerId())));
         }

@@ -133,7 +133,8 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         exchangeHeartbeats(150);
         peerPositions[2] = new LogPosition(1, 10);
         exchangeHeartbeats(10);
-        assertThat(takeMessages(LogRequest.class)).containsExactly(new LogRequest(2, 9, Long.MAX_VALUE), new LogRequest(10, 10, Long.MAX_VALUE));
+        assertThat(takeMessages(LogRequest.class))
+                .containsExactly(new LogRequest(2, 9, Long.MAX_VALUE), new LogRequest(10, 10, Long.MAX_VALUE));
 
         receive(2, new LogResponse(1, 1, 10, List.of(new Entry(10, 1, 0, new Rejoin(5, 1)))));
         exchangeHeartbeats(250);

@@ -1,11 +1,10 @@
 package dev.ordo.transaction;
 
-import dev.ordo.coordinator.commit.SendQueue;
-import dev.ordo.coordinator.commit.TrafficClass;
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.SendQueue;
 import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.coordinator.commit.TrafficClass;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

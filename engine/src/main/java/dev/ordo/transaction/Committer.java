@@ -10,7 +10,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.Step;
 import java.util.List;
@@ -205,8 +204,13 @@ final class Committer {
                     handleOutcome(applied.seqno(), applied.outcome());
                 }
                 case Submitter.Dropped _ -> abandon(createDroppedError());
-                case Submitter.Rejected _ -> abandon(site.cluster.hasMajority() ? site.admission.createRefusal("its congestion window stayed full") : gate.createRefusal(true));
-                case Submitter.TimedOut _ -> abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
+                case Submitter.Rejected _ ->
+                    abandon(
+                            site.cluster.hasMajority()
+                                    ? site.admission.createRefusal("its congestion window stayed full")
+                                    : gate.createRefusal(true));
+                case Submitter.TimedOut _ ->
+                    abandon(createUnknownOutcomeError("has not applied it in time, and may have lost its majority"));
             }
         }
 

@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.Timeouts;
+
 /**
  * The local settings of an {@link Engine}. None of them affects the replicated state.
  *
@@ -11,12 +12,24 @@ import dev.ordo.coordinator.Timeouts;
  *     tests turn it on (journal/replay.md)
  * @param initialWindowBytes the least congestion window while there is no sign of congestion
  */
-public record EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled, long initialWindowBytes, Timeouts timeouts) {
+public record EngineConfig(
+        int siteId,
+        long batchIntervalNanos,
+        boolean isEarlyAbortEnabled,
+        boolean isOracleEnabled,
+        long initialWindowBytes,
+        Timeouts timeouts) {
     public static final long DEFAULT_INITIAL_WINDOW_BYTES = 128 << 10;
 
     /** Uses the default congestion window and timeouts. */
     public EngineConfig(int siteId, long batchIntervalNanos, boolean isEarlyAbortEnabled, boolean isOracleEnabled) {
-        this(siteId, batchIntervalNanos, isEarlyAbortEnabled, isOracleEnabled, DEFAULT_INITIAL_WINDOW_BYTES, Timeouts.DEFAULT);
+        this(
+                siteId,
+                batchIntervalNanos,
+                isEarlyAbortEnabled,
+                isOracleEnabled,
+                DEFAULT_INITIAL_WINDOW_BYTES,
+                Timeouts.DEFAULT);
     }
 
     /** Returns the default settings. */

@@ -1,10 +1,10 @@
 package dev.ordo.transaction;
 
-import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.admission.AdmissionControl;
 import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.coordinator.commit.Submitter;
@@ -107,7 +107,8 @@ final class SiteServices {
         lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, timeouts, submitter, digests, rowIds);
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
-        admission = new AdmissionControl(config.siteId(), store, progress, scheduler, submitter, counters, config.initialWindowBytes());
+        admission = new AdmissionControl(
+                config.siteId(), store, progress, scheduler, submitter, counters, config.initialWindowBytes());
         claims = new Claims(config.siteId(), scheduler);
         turns = new Turns(config.siteId(), scheduler, submitter);
         earlyAbort = new EarlyAbort(store, stateMachine, turns);

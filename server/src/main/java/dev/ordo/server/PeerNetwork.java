@@ -1,7 +1,5 @@
 package dev.ordo.server;
 
-import java.time.Duration;
-import dev.ordo.coordinator.Timeouts;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.Broadcast;
@@ -9,6 +7,7 @@ import dev.ordo.broadcast.Channel;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Network;
 import dev.ordo.broadcast.WireFormatException;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -17,6 +16,7 @@ import dev.ordo.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +65,9 @@ final class PeerNetwork implements Network, AutoCloseable {
                 configuration.loadPeerSecurity(),
                 protocolThread.getEventLoop(),
                 this::receiveMessage);
-        transport.setSilenceTimeout(Duration.ofNanos(Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()).connectionSilenceNanos()));
+        transport.setSilenceTimeout(Duration.ofNanos(
+                Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos())
+                        .connectionSilenceNanos()));
         try {
             if (configuration.get(Setting.PEER_DATAGRAMS)) {
                 transport.enableDatagrams(configuration.get(Setting.PEER_PROXY).isPresent());

@@ -1,12 +1,12 @@
 package dev.ordo.server;
 
-import dev.ordo.coordinator.Timeouts;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.Broadcast;
 import dev.ordo.broadcast.BroadcastSettings;
 import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.OrderState;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.pgwire.PgServer;
@@ -229,7 +229,9 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.getSiteId(),
                 configuration.get(Setting.BATCH_INTERVAL).toNanos(),
                 configuration.get(Setting.EARLY_ABORT),
-                configuration.get(Setting.REPLAY_ORACLE), configuration.get(Setting.INITIAL_WINDOW), Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()));
+                configuration.get(Setting.REPLAY_ORACLE),
+                configuration.get(Setting.INITIAL_WINDOW),
+                Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()));
     }
 
     private static BroadcastSettings createBroadcastSettings(SiteConfiguration configuration) {

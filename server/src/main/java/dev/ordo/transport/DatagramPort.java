@@ -79,7 +79,8 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
                 socket.close();
                 return Optional.empty();
             }
-            return Optional.of(new DatagramPort(localId, socket.bind(address), isProxied, receiver, fallback, counters));
+            return Optional.of(
+                    new DatagramPort(localId, socket.bind(address), isProxied, receiver, fallback, counters));
         } catch (IOException exception) {
             socket.close();
             throw exception;
@@ -106,8 +107,8 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
         InetSocketAddress destination = isProxied && peerAddress != null
                 ? new InetSocketAddress(peerAddress.getAddress(), peerAddress.getPort() + peerId)
                 : peerAddress;
-        DatagramLink link =
-                new DatagramLink(localId, peerId, sendSecret, destination, this::sendDatagram, receiver, fallback, counters);
+        DatagramLink link = new DatagramLink(
+                localId, peerId, sendSecret, destination, this::sendDatagram, receiver, fallback, counters);
         links.put(peerId, link);
         return link;
     }

@@ -106,7 +106,11 @@ final class DatagramRetransmission {
         if (lastNumber <= accountedNumber) {
             return;
         }
-        send(Lane.CONTROL, createMessage(GAP, receiveId, 2 * Long.BYTES).putLong(accountedNumber + 1).putLong(lastNumber));
+        send(
+                Lane.CONTROL,
+                createMessage(GAP, receiveId, 2 * Long.BYTES)
+                        .putLong(accountedNumber + 1)
+                        .putLong(lastNumber));
         if (nowNanos - receivedNanos < BURST_NANOS) {
             burstCount = Math.min(2 * MIN_BURST_COUNT, burstCount + (double) (lastNumber - accountedNumber));
             if (burstCount >= MIN_BURST_COUNT) {
@@ -136,6 +140,7 @@ final class DatagramRetransmission {
         return ByteBuffer.allocate(1 + Long.BYTES + fieldBytes).put(type).putLong(id);
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // createMessage allocates exactly the message.
     private void send(Lane lane, ByteBuffer message) {
         fallback.sendRetransmissionMessage(peerId, lane, message.array());
     }

@@ -1,6 +1,5 @@
 package dev.ordo.transport;
 
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,6 +12,7 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +52,8 @@ final class LaneConnection extends SimpleChannelInboundHandler<ByteBuf> {
         int maxQueuedBytes = lane.getMaxQueuedBytes();
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
         pipeline.addLast(
-                new IdleStateHandler(silenceTimeout.toMillis() / 2, KEEPALIVE_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
+                new IdleStateHandler(
+                        silenceTimeout.toMillis() / 2, KEEPALIVE_INTERVAL_MILLIS, 0, TimeUnit.MILLISECONDS),
                 Channels.createFrameDecoder(1 + Transport.MAX_MESSAGE_BYTES),
                 this);
     }

@@ -419,7 +419,12 @@ public final class Transport implements BulkTransport, Closeable {
     }
 
     private void registerConnection(ChannelPipeline pipeline, int peerId, Lane lane, boolean isDialer) {
-        LaneConnection connection = new LaneConnection(peerId, lane, pipeline.channel(), lane == Lane.CATCH_UP ? receiver : this::receiveOnProtocolThread, counters);
+        LaneConnection connection = new LaneConnection(
+                peerId,
+                lane,
+                pipeline.channel(),
+                lane == Lane.CATCH_UP ? receiver : this::receiveOnProtocolThread,
+                counters);
         connection.addHandlers(pipeline, silenceTimeout);
         if (lane == Lane.CONTROL && datagrams != null) {
             connection.startDatagramLink(datagrams, isDialer);

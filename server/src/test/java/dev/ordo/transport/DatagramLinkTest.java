@@ -1,6 +1,5 @@
 package dev.ordo.transport;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -134,14 +134,17 @@ class DatagramLinkTest {
         assertThat(fromReceiver.isCongested).as("at a loss of one in fifty").isFalse();
         sender.announceTail();
         assertThat(receiver.handleMessage(fromSender.messages.removeFirst(), 0)).isNull();
-        fromReceiver.messages.forEach(gap -> assertThat(sender.handleMessage(gap, 0)).isNull());
+        fromReceiver.messages.forEach(
+                gap -> assertThat(sender.handleMessage(gap, 0)).isNull());
 
         assertThat(fromReceiver.isCongested).isTrue();
         assertThat(fromSender.messages)
                 .map(copy -> DatagramCipher.getPacketNumber(Objects.requireNonNull(receiver.handleMessage(copy, 0))))
                 .isEqualTo(lostNumbers);
         receiver.setReceiveId(33);
-        assertThat(receiver.handleMessage(fromSender.messages.getFirst(), 0)).as("on a later connection").isNull();
+        assertThat(receiver.handleMessage(fromSender.messages.getFirst(), 0))
+                .as("on a later connection")
+                .isNull();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.broadcast.Ordering;
 import org.junit.jupiter.api.Test;
 
 /** The broadcast under random faults, with opaque payloads. */
@@ -10,6 +11,14 @@ class BroadcastSimulationTest {
     @Test
     void keepsInvariantAndRecoversUnderRandomFaults() {
         SeedRunner.runSeeds(3000, BroadcastSimulationTest::simulate);
+    }
+
+    @Test
+    void keepsInvariantWithRandomTimeoutsAndBandwidths() {
+        SeedRunner.runSeeds(
+                500,
+                seed -> new RandomSimulation(seed, BroadcastSimulationTest::createApplication, Ordering.SEQUENCER, true)
+                        .run());
     }
 
     @Test

@@ -60,11 +60,20 @@ class CongestionScenarioTest {
             loaded.cluster.getSites().forEach(site -> loaded.capUplink(site.id, 0));
             loaded.loop.runFor(2 * SECOND);
 
-            assertThat(loaded.collectUpdateAnswers(SECOND)).isNotEmpty().filteredOn(hasAnswer("", 200).negate()).isEmpty();
-            assertThat(capped).filteredOn(hasAnswer("", 1200).or(hasAnswer("53000", 100)).negate()).isEmpty();
-            assertThat((double) capped.stream().filter(hasAnswer("", 1200)).count() * loaded.valueBytes / (loadFraction * LOAD_BYTES_PER_SECOND * loaded.siteCount * 10))
+            assertThat(loaded.collectUpdateAnswers(SECOND))
+                    .isNotEmpty()
+                    .filteredOn(hasAnswer("", 200).negate())
+                    .isEmpty();
+            assertThat(capped)
+                    .filteredOn(hasAnswer("", 1200).or(hasAnswer("53000", 100)).negate())
+                    .isEmpty();
+            assertThat((double) capped.stream().filter(hasAnswer("", 1200)).count()
+                            * loaded.valueBytes
+                            / (loadFraction * LOAD_BYTES_PER_SECOND * loaded.siteCount * 10))
                     .isGreaterThan(0.65);
-            assertThat(loaded.application.readAnswers).extracting(Answer::sqlState).containsOnly("");
+            assertThat(loaded.application.readAnswers)
+                    .extracting(Answer::sqlState)
+                    .containsOnly("");
             assertThat(loaded.cluster.getStatus(1).view()).isEqualTo(view);
         });
     }
@@ -99,7 +108,10 @@ class CongestionScenarioTest {
                 loop.runFor(300 * MILLISECOND);
             }
 
-            assertThat(loaded.application.updateAnswers).isNotEmpty().filteredOn(hasAnswer("", 1500).negate()).isEmpty();
+            assertThat(loaded.application.updateAnswers)
+                    .isNotEmpty()
+                    .filteredOn(hasAnswer("", 1500).negate())
+                    .isEmpty();
         });
     }
 

@@ -1,16 +1,15 @@
 package dev.ordo.simulation;
 
-import java.util.function.Consumer;
-import dev.ordo.broadcast.Configuration;
-import dev.ordo.sql.auth.ScramVerifier;
 import static dev.ordo.simulation.EventLoop.SECOND;
 
 import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.Channel;
+import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
@@ -18,13 +17,15 @@ import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The production {@link Engine} in one run of a site, on an in-memory store. */
 final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     /** A store that nobody writes. */
     record StoreCheckpoint(MemoryStore store) implements Application.Checkpoint {
-        private static final String PASSWORD_VERIFIER =
-                ScramVerifier.create("password", new byte[ScramVerifier.SALT_BYTES]).format();
+        private static final String PASSWORD_VERIFIER = ScramVerifier.create(
+                        "password", new byte[ScramVerifier.SALT_BYTES])
+                .format();
 
         static StoreCheckpoint createFounding(Configuration configuration) {
             MemoryStore store = new MemoryStore();

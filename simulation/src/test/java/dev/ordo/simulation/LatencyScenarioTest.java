@@ -51,6 +51,26 @@ class LatencyScenarioTest {
     }
 
     @Test
+    void replacesSilentSequencerSoonerWhenNoSiteHasPaused() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(9), 2 * MILLISECOND, 20).startSites();
+
+        assertThat(scenario.measureWorstLatencyMillis(
+                        () -> scenario.network.isolate(1), 2 * SECOND, scenario.getSiteIdsExcept(1)))
+                .isLessThan(550);
+    }
+
+    @Test
+    void toleratesLongerPauseOfSequencerAfterShortPauseElsewhere() {
+        Scenario scenario = Scenario.start(9);
+        scenario.cluster.getSite(5).pausedUntilNanos = scenario.loop.getNowNanos() + 150 * MILLISECOND;
+        scenario.loop.runFor(5 * SECOND);
+        scenario.cluster.getSite(1).pausedUntilNanos = scenario.loop.getNowNanos() + 390 * MILLISECOND;
+        scenario.loop.runFor(2 * SECOND);
+
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
+    }
+
+    @Test
     void failsOverWithoutTimeoutWhenProcessIsKilled() {
         for (long seed = 1; seed <= 10; seed++) {
             Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));

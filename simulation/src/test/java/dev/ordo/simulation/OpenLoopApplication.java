@@ -46,9 +46,17 @@ final class OpenLoopApplication implements Application {
             repeat(process, SECOND / updatesPerSecondPerSite, () -> {
                 byte[] value = new byte[valueBytes];
                 loop.random.nextBytes(value);
-                execute(process, connection, "UPDATE load SET total = total + length($1) WHERE id = " + process.site.id, updateAnswers::add, value);
+                execute(
+                        process,
+                        connection,
+                        "UPDATE load SET total = total + length($1) WHERE id = " + process.site.id,
+                        updateAnswers::add,
+                        value);
             });
-            repeat(process, 50 * MILLISECOND, () -> execute(process, connection, "SELECT id FROM load WHERE id = 1", readAnswers::add));
+            repeat(
+                    process,
+                    50 * MILLISECOND,
+                    () -> execute(process, connection, "SELECT id FROM load WHERE id = 1", readAnswers::add));
         }
     }
 
@@ -83,7 +91,8 @@ final class OpenLoopApplication implements Application {
     }
 
     private static Connection connect(SiteProcess process) {
-        return ((EngineReplica) process.replica).engine.openConnection(new SystemClient("client-" + process.site.id) {});
+        return ((EngineReplica) process.replica)
+                .engine.openConnection(new SystemClient("client-" + process.site.id) {});
     }
 
     private void repeat(SiteProcess process, long meanIntervalNanos, Runnable request) {
@@ -95,7 +104,8 @@ final class OpenLoopApplication implements Application {
         });
     }
 
-    private void execute(SiteProcess process, Connection connection, String text, Consumer<Answer> listener, byte[]... parameters) {
+    private void execute(
+            SiteProcess process, Connection connection, String text, Consumer<Answer> listener, byte[]... parameters) {
         long requestNanos = loop.getNowNanos();
         pendingCount++;
         Transaction transaction =
@@ -104,7 +114,8 @@ final class OpenLoopApplication implements Application {
                 .awaitReady()
                 .thenCompose(_ -> {
                     transaction.execute(
-                            transaction.prepare(text, Collections.nCopies(parameters.length, Types.BYTEA), ReadMode.BLOCKING),
+                            transaction.prepare(
+                                    text, Collections.nCopies(parameters.length, Types.BYTEA), ReadMode.BLOCKING),
                             List.of(parameters).toArray(),
                             ReadMode.BLOCKING);
                     return transaction.commit(ReadMode.BLOCKING);

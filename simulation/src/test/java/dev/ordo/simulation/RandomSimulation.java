@@ -34,15 +34,30 @@ final class RandomSimulation {
     }
 
     RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory, Ordering ordering) {
+        this(seed, applicationFactory, ordering, false);
+    }
+
+    /** With drawsLimits, the failure timeout and the sites' bandwidths are random too. */
+    RandomSimulation(
+            long seed,
+            Function<SimulatedCluster, Application> applicationFactory,
+            Ordering ordering,
+            boolean drawsLimits) {
         loop = new EventLoop(seed);
-        cluster = new SimulatedCluster(loop, drawOptions(ordering), applicationFactory);
+        long failureTimeoutNanos = drawsLimits
+                ? loop.random.nextLong(150 * MILLISECOND, 600 * MILLISECOND)
+                : BroadcastSettings.DEFAULT.failureTimeoutNanos();
+        cluster = new SimulatedCluster(loop, drawOptions(ordering, failureTimeoutNanos), applicationFactory);
         loop.trace("options", cluster.options);
         long maxDelayNanos = loop.drawDuration(MILLISECOND, 160 * MILLISECOND);
         for (int firstId = 1; firstId <= SimulatedNetwork.MAX_SITE_COUNT; firstId++) {
             for (int secondId = 1; secondId < firstId; secondId++) {
                 long delayNanos = loop.random.nextLong(maxDelayNanos / 8, maxDelayNanos);
-                cluster.network.setDelay(firstId, secondId, Math.min(80 * MILLISECOND, delayNanos));
+                cluster.network.setDelay(firstId, secondId, Math.min(failureTimeoutNanos / 5, delayNanos));
             }
+        }
+        for (int siteId = 1; drawsLimits && siteId <= SimulatedNetwork.MAX_SITE_COUNT; siteId++) {
+            cluster.network.capUplink(siteId, cluster.options.siteCount() * (32_000L << loop.random.nextInt(6)));
         }
         cluster.network.jitterNanos = maxDelayNanos / 20;
         cluster.getSites().forEach(site -> site.clockRate = 1 + loop.random.nextDouble(-0.01, 0.01));
@@ -74,12 +89,12 @@ final class RandomSimulation {
         return loop.getTraceDigest();
     }
 
-    private ClusterOptions drawOptions(Ordering ordering) {
+    private ClusterOptions drawOptions(Ordering ordering, long failureTimeoutNanos) {
         int siteCount = loop.drawChance(0.02) ? 9 : SITE_COUNTS[loop.random.nextInt(SITE_COUNTS.length)];
         BroadcastSettings defaults = BroadcastSettings.DEFAULT;
         boolean hasSmallBuffers = loop.drawChance(0.5);
         BroadcastSettings settings = new BroadcastSettings(
-                defaults.failureTimeoutNanos(),
+                failureTimeoutNanos,
                 defaults.diskTimeoutNanos(),
                 loop.drawDuration(MILLISECOND / 10, 20 * MILLISECOND),
                 loop.drawChance(0.2),

@@ -3,9 +3,6 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.sql.auth.ScramVerifier;
-import dev.ordo.storage.MemoryStore;
-import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +41,12 @@ final class SqlApplication implements Application {
     public Replica startReplica(SiteProcess process, Checkpoint checkpoint) {
         EngineConfig config =
                 new EngineConfig(process.site.id, batchIntervalNanos, isEarlyAbortEnabled, isOracleEnabled);
-        return new EngineReplica(cluster, process, entry -> checker.recordApplied(process.site.id, entry), config, (EngineReplica.StoreCheckpoint) checkpoint);
+        return new EngineReplica(
+                cluster,
+                process,
+                entry -> checker.recordApplied(process.site.id, entry),
+                config,
+                (EngineReplica.StoreCheckpoint) checkpoint);
     }
 
     @Override

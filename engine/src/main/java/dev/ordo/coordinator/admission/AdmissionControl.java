@@ -141,12 +141,16 @@ public final class AdmissionControl {
         if (latency == null) {
             return;
         }
-        long slowestDelayNanos = (long) headroom.limitDelayNanos(progress.getSlowestDelayNanos(nowNanos) - TARGET_DELAY_NANOS / 2, nowNanos);
+        long slowestDelayNanos = (long)
+                headroom.limitDelayNanos(progress.getSlowestDelayNanos(nowNanos) - TARGET_DELAY_NANOS / 2, nowNanos);
         controller.handleSample(
                 new CongestionController.Sample(
-latency,
-                        applyDelayNanos, Math.max(majorityDelayNanos, slowestDelayNanos),
-                        transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos), transactions.getPendingBytes(), shareRatio),
+                        latency,
+                        applyDelayNanos,
+                        Math.max(majorityDelayNanos, slowestDelayNanos),
+                        transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos),
+                        transactions.getPendingBytes(),
+                        shareRatio),
                 nowNanos);
         submitter.setWindowBytes(controller.getWindowBytes());
     }

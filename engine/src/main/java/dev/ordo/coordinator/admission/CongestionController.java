@@ -1,9 +1,9 @@
 package dev.ordo.coordinator.admission;
 
-import dev.ordo.coordinator.commit.Submitter.LatencySample;
 import static dev.ordo.coordinator.Timeouts.TARGET_DELAY_NANOS;
 
 import dev.ordo.coordinator.Timeouts;
+import dev.ordo.coordinator.commit.Submitter.LatencySample;
 
 /**
  * Samples in, window out. The window is the size that a site may have in flight. By Little's law, it is scaled so that the
@@ -22,7 +22,13 @@ final class CongestionController {
      * @param pendingBytes the size of the backlog and of the transactions in flight
      * @param shareRatio the site's rate over that of a typical busy site
      */
-    record Sample(LatencySample payloads, long applyDelayNanos, long peerDelayNanos, long backlogWaitNanos, long pendingBytes, double shareRatio) {}
+    record Sample(
+            LatencySample payloads,
+            long applyDelayNanos,
+            long peerDelayNanos,
+            long backlogWaitNanos,
+            long pendingBytes,
+            double shareRatio) {}
 
     static final long SAMPLE_INTERVAL_NANOS = TARGET_DELAY_NANOS / 2;
 
@@ -117,10 +123,15 @@ final class CongestionController {
 
         double nextBytes;
         if (isSaturated || (isOverloaded && hasQueue)) {
-            // The order passes one site's queue on to all. A site that sends less than others is probably not its cause.
+            // The order passes one site's queue on to all. A site that sends less than others is probably not its
+            // cause.
             double targetNanos = TARGET_DELAY_NANOS * Math.clamp(1 + SHARE_GAIN * (1 - sample.shareRatio()), 0.4, 2);
-            double gain = 1 + (targetNanos - delayNanos) / Math.max(latencyNanos, baseLatencyNanos + Math.max(delayNanos, TARGET_DELAY_NANOS));
-            double scaledBytes = gain * Math.min(latencyNanos * rateBytes / rateNanos, (double) Math.max(payloads.maxInFlightBytes(), windowBytes));
+            double gain = 1
+                    + (targetNanos - delayNanos)
+                            / Math.max(latencyNanos, baseLatencyNanos + Math.max(delayNanos, TARGET_DELAY_NANOS));
+            double scaledBytes = gain
+                    * Math.min(latencyNanos * rateBytes / rateNanos, (double)
+                            Math.max(payloads.maxInFlightBytes(), windowBytes));
             // The increment favors small windows.
             nextBytes = scaledBytes + Math.sqrt(scaledBytes * rateBytes / rateMessageCount) / 2;
         } else {
@@ -138,7 +149,9 @@ final class CongestionController {
 
     private void updateRate(LatencySample payloads, long nowNanos) {
         // Time before the first sample may have been a stall, which says nothing about the capacity.
-        long elapsedNanos = rateNanos == 0 ? Math.min(nowNanos - sampleNanos, baseLatencyNanos + TARGET_DELAY_NANOS) : nowNanos - sampleNanos;
+        long elapsedNanos = rateNanos == 0
+                ? Math.min(nowNanos - sampleNanos, baseLatencyNanos + TARGET_DELAY_NANOS)
+                : nowNanos - sampleNanos;
         double weight = rateNanos == 0 ? 0 : (double) RATE_PERIOD_NANOS / (RATE_PERIOD_NANOS + elapsedNanos);
         rateBytes = weight * rateBytes + (double) payloads.byteCount();
         rateMessageCount = weight * rateMessageCount + payloads.messageCount();
@@ -153,7 +166,8 @@ final class CongestionController {
             plateauLatencyNanos = latencyNanos;
             plateauBytes = usedWindowBytes;
             probeStartNanos = nowNanos;
-        } else if (payloads.maxInFlightBytes() > Math.max(plateauBytes / 4, payloads.byteCount() / payloads.messageCount())) {
+        } else if (payloads.maxInFlightBytes()
+                > Math.max(plateauBytes / 4, payloads.byteCount() / payloads.messageCount())) {
             plateauBytes = Math.max(plateauBytes, usedWindowBytes);
             probeStartNanos = nowNanos;
         } else if (nowNanos - probeStartNanos >= latencyNanos) {

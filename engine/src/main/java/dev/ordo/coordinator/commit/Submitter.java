@@ -148,8 +148,9 @@ public final class Submitter {
 
     /** Returns null if no payload was applied since the last call. */
     public @Nullable LatencySample takeLatencySample() {
-        LatencySample sample =
-                minLatencyNanos == Long.MAX_VALUE ? null : new LatencySample(minLatencyNanos, maxInFlightBytes, completedBytes, completedCount);
+        LatencySample sample = minLatencyNanos == Long.MAX_VALUE
+                ? null
+                : new LatencySample(minLatencyNanos, maxInFlightBytes, completedBytes, completedCount);
         minLatencyNanos = Long.MAX_VALUE;
         maxInFlightBytes = 0;
         completedBytes = 0;
@@ -272,14 +273,8 @@ public final class Submitter {
         long batchId = nextBatchId;
         nextBatchId = batchId + 1;
         long inFlightBytes = transactionQueue.inFlightBytes.get() + bulkQueue.inFlightBytes.get();
-        pendingBatches.add(new Batch(
-                batchId,
-                epoch,
-                lastFlushNanos,
-                transactionBytes,
-                bulkBytes,
-                inFlightBytes,
-                submissions));
+        pendingBatches.add(
+                new Batch(batchId, epoch, lastFlushNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
         cluster.submit(MessageCodec.encodeBatch(batchId, messages));
     }
 

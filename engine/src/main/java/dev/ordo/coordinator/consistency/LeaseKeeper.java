@@ -1,9 +1,9 @@
 package dev.ordo.coordinator.consistency;
 
-import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.RowIds;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.error.SqlException;
@@ -177,8 +177,8 @@ public final class LeaseKeeper {
                 rowIds.addBlock(block);
             }
             deadlineNanos = sendNanos + Timeouts.LEASE_NANOS;
-            deadlineWallClockMicros =
-                    TimeUnit.MILLISECONDS.toMicros(sendWallClockMillis) + TimeUnit.NANOSECONDS.toMicros(Timeouts.LEASE_NANOS);
+            deadlineWallClockMicros = TimeUnit.MILLISECONDS.toMicros(sendWallClockMillis)
+                    + TimeUnit.NANOSECONDS.toMicros(Timeouts.LEASE_NANOS);
             hasHeldLease = true;
             if (isUsable()) {
                 graceStartNanos = deadlineNanos;
@@ -201,7 +201,9 @@ public final class LeaseKeeper {
     }
 
     private boolean isGracePeriodOver(long nowNanos) {
-        return nowNanos - graceStartNanos >= (isConnected ? timeouts.connectedLeaseGraceNanos() : timeouts.leaseGraceNanos()) || isRevoked;
+        return nowNanos - graceStartNanos
+                        >= (isConnected ? timeouts.connectedLeaseGraceNanos() : timeouts.leaseGraceNanos())
+                || isRevoked;
     }
 
     private void signalChange() {

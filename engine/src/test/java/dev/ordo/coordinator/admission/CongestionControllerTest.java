@@ -124,7 +124,14 @@ class CongestionControllerTest {
         if (nowNanos % CongestionController.SAMPLE_INTERVAL_NANOS == 0 && sample.messageCount() > 0) {
             long waitNanos = backlog.isEmpty() ? 0 : nowNanos - backlog.element();
             controller.handleSample(
-                    new CongestionController.Sample(sample, 0, peerDelayMillis * MILLISECOND, waitNanos, (long) MESSAGE_BYTES * (backlog.size() + inFlight.size()), 1), nowNanos);
+                    new CongestionController.Sample(
+                            sample,
+                            0,
+                            peerDelayMillis * MILLISECOND,
+                            waitNanos,
+                            (long) MESSAGE_BYTES * (backlog.size() + inFlight.size()),
+                            1),
+                    nowNanos);
             sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0);
         }
         return count;
