@@ -37,6 +37,7 @@ class ArchitectureTest {
         "coordinator, sql storage broadcast statemachine",
         "transaction, sql storage broadcast statemachine coordinator",
         "session, sql storage broadcast statemachine coordinator transaction",
+        "replica, sql storage broadcast statemachine coordinator transaction transport server.config",
         "pgwire, sql coordinator transaction session",
         "recovery, sql storage broadcast statemachine coordinator transaction session log transport server.config"
     })

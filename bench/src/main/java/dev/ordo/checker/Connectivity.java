@@ -21,7 +21,10 @@ final class Connectivity {
     /** The time from the end of a site's fault to its next commit, its next fault, or the history's end. */
     record Recovery(int site, long startMicros, long endMicros) {}
 
-    private final Map<Integer, RangeSet<Long>> outagesBySite = new TreeMap<>();
+    /** Ids from this one on belong to replicas, which do not count toward a majority. */
+    private static final int MIN_REPLICA_ID = 64;
+
+    private final NavigableMap<Integer, RangeSet<Long>> outagesBySite = new TreeMap<>();
     /** For each site, the end of each acknowledged update by its start. */
     private final Map<Integer, NavigableMap<Long, Long>> commitsBySite = new HashMap<>();
 
@@ -84,7 +87,8 @@ final class Connectivity {
 
     private RangeSet<Long> findMajorityOutages() {
         var outageCountChanges = new TreeMap<Long, Integer>();
-        for (RangeSet<Long> outages : outagesBySite.values()) {
+        var outagesByVoter = outagesBySite.headMap(MIN_REPLICA_ID);
+        for (RangeSet<Long> outages : outagesByVoter.values()) {
             for (Range<Long> outage : outages.asRanges()) {
                 outageCountChanges.merge(outage.lowerEndpoint(), 1, Integer::sum);
                 outageCountChanges.merge(outage.upperEndpoint(), -1, Integer::sum);
@@ -94,7 +98,7 @@ final class Connectivity {
         int outageCount = 0;
         for (var change : outageCountChanges.entrySet()) {
             outageCount += change.getValue();
-            if (2 * outageCount >= outagesBySite.size()) {
+            if (2 * outageCount >= outagesByVoter.size()) {
                 long endMicros = Objects.requireNonNull(outageCountChanges.higherKey(change.getKey()));
                 majorityOutages.add(Range.closedOpen(
                         change.getKey(), Math.max(change.getKey(), Math.min(endMicros, period.upperEndpoint()))));

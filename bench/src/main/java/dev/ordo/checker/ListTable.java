@@ -36,11 +36,11 @@ public final class ListTable {
     }
 
     /** Saves each site's lists in {@code directory}. No recorder may be active. */
-    public static void saveFinalLists(List<Endpoint> endpoints, HistoryDirectory directory)
+    public static void saveFinalLists(List<Endpoint> endpoints, List<Integer> siteIds, HistoryDirectory directory)
             throws SQLException, IOException, InterruptedException {
         var tasks = new ArrayList<Callable<SiteLists>>();
         for (Endpoint endpoint : endpoints) {
-            int site = tasks.size() + 1;
+            int site = siteIds.get(tasks.size());
             tasks.add(() -> new SiteLists(site, readLists(endpoint)));
         }
         directory.writeFinalLists(Parallel.callAll(tasks.size(), tasks));

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Runs the list-append workload until it is closed, and writes each attempt to a file. */
 public final class Recorder implements AutoCloseable {
@@ -21,11 +22,22 @@ public final class Recorder implements AutoCloseable {
     /**
      * What to run.
      *
-     * @param endpoints one for each site, numbered from {@code firstSite}. None may fail over
+     * @param endpoints one for each of {@code siteIds}, which may include replicas. None may fail over
      * @param clientCount the connections at each site that run random transactions
      * @param roamingClientCount the clients that move between sites. They need Ordo's own settings and functions
      */
-    public record Settings(List<Endpoint> endpoints, int firstSite, int clientCount, int roamingClientCount) {
+    public record Settings(List<Endpoint> endpoints, List<Integer> siteIds, int clientCount, int roamingClientCount) {
+        /** Numbers the sites from {@code firstSite}. */
+        public Settings(List<Endpoint> endpoints, int firstSite, int clientCount, int roamingClientCount) {
+            this(
+                    endpoints,
+                    IntStream.range(firstSite, firstSite + endpoints.size())
+                            .boxed()
+                            .toList(),
+                    clientCount,
+                    roamingClientCount);
+        }
+
         public Settings {
             if (clientCount < 1 || roamingClientCount < 0) {
                 throw new IllegalArgumentException(
@@ -49,8 +61,9 @@ public final class Recorder implements AutoCloseable {
         var recording = new Recording(directory);
         var workers = new ArrayList<Worker>();
         var connectTasks = new ArrayList<Callable<Connection>>();
-        int site = settings.firstSite();
+        var siteIds = settings.siteIds().iterator();
         for (Endpoint endpoint : settings.endpoints()) {
+            int site = siteIds.next();
             String client = "local-" + recording.createId();
             var lastCommittedKey = new AtomicLong();
             for (int index = 0; index < POLLING_MODES.size() + settings.clientCount(); index++) {
@@ -61,10 +74,9 @@ public final class Recorder implements AutoCloseable {
                                 ? new PollingWorker(recording, session, POLLING_MODES.get(index), lastCommittedKey)
                                 : new SiteWorker(recording, session, lastCommittedKey));
             }
-            site++;
         }
         for (int index = 0; index < settings.roamingClientCount(); index++) {
-            workers.add(new RoamingWorker(recording, settings.endpoints(), settings.firstSite()));
+            workers.add(new RoamingWorker(recording, settings.endpoints(), settings.siteIds()));
         }
         try {
             Parallel.callAll(settings.endpoints().size(), connectTasks);

@@ -18,7 +18,7 @@ final class RoamingWorker implements Worker {
 
     private final Recording recording;
     private final List<Endpoint> endpoints;
-    private final int firstSite;
+    private final List<Integer> siteIds;
     /** One client at all sites. */
     private final List<RecordingSession> sharedSessions = new ArrayList<>();
     /** A client for each site, so that their commits wait for no other site. */
@@ -26,10 +26,10 @@ final class RoamingWorker implements Worker {
 
     private long roundCount;
 
-    RoamingWorker(Recording recording, List<Endpoint> endpoints, int firstSite) {
+    RoamingWorker(Recording recording, List<Endpoint> endpoints, List<Integer> siteIds) {
         this.recording = recording;
         this.endpoints = endpoints;
-        this.firstSite = firstSite;
+        this.siteIds = siteIds;
     }
 
     @Override
@@ -67,7 +67,7 @@ final class RoamingWorker implements Worker {
         localSessions.clear();
         String name = "roaming-" + recording.createId();
         IntStream.range(0, endpoints.size()).forEach(index -> {
-            int site = firstSite + index;
+            int site = siteIds.get(index);
             sharedSessions.add(new RecordingSession(recording, endpoints.get(index), site, name));
             localSessions.add(new RecordingSession(recording, endpoints.get(index), site, name + "-" + site));
         });

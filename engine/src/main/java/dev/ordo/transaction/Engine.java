@@ -302,7 +302,10 @@ public final class Engine implements AutoCloseable {
                 site.submitter.handlePublished(entry);
             }
         }
-        site.attachments.reportProgress(originSites);
+        // A report releases commits, so a second process with a replica's id, which gets no lease, must not send any.
+        if (!ReplicaTable.isReplicaId(site.config.siteId()) || site.lease.isCurrent()) {
+            site.attachments.reportProgress(originSites);
+        }
         site.admission.handleApplyDelay(queueDelayNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }

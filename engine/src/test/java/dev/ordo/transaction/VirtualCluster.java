@@ -9,6 +9,8 @@ import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.ReplicaHeader;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.ReadMode;
@@ -17,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +47,7 @@ final class VirtualCluster {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::index));
     private final List<VirtualSite> sites = new ArrayList<>();
+    private final Map<Integer, VirtualSite> replicasById = new HashMap<>();
     private final List<OrderedEntry> order = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private long nowNanos;
@@ -66,7 +71,16 @@ final class VirtualCluster {
     }
 
     VirtualSite getSite(int siteId) {
-        return sites.get(siteId - 1);
+        return ReplicaTable.isReplicaId(siteId) ? replicasById.get(siteId) : sites.get(siteId - 1);
+    }
+
+    /** Starts a process of a replica from the state of site 1, through which it submits. It holds no lease yet. */
+    VirtualSite startReplica(int replicaId) {
+        VirtualSite replica = new VirtualSite(
+                replicaId, getSite(1).store.copyAt(getSite(1).store.getPublishedSeqno()));
+        replicasById.put(replicaId, replica);
+        replica.startEngine();
+        return replica;
     }
 
     List<VirtualSite> getSites() {
@@ -166,6 +180,9 @@ final class VirtualCluster {
         /** An extra delay of what the site submits. */
         long submitDelayNanos;
 
+        /** If positive, each payload is also ordered this much later, as by a replica's former upstream. */
+        long duplicateDelayNanos;
+
         long wallClockOffsetMicros;
         long divergedSeqno;
         String diskShortage;
@@ -174,6 +191,7 @@ final class VirtualCluster {
         private final ArrayDeque<byte[]> blockedPayloads = new ArrayDeque<>();
         private final ArrayDeque<DecodedEntry> decodedEntries = new ArrayDeque<>();
         private long counter;
+        private long runId;
         private long decodedSeqno;
         private long applyIdleNanos;
 
@@ -210,6 +228,7 @@ final class VirtualCluster {
         }
 
         private void startEngine() {
+            runId = eventCount;
             engine = new Engine(
                     EngineConfig.createDefault(id).withOracle(), store, this, this, random.split(), List.of());
             decodedEntries.clear();
@@ -260,16 +279,23 @@ final class VirtualCluster {
         }
 
         private void sendToSequencer(byte[] payload) {
+            VirtualSite origin = ReplicaTable.isReplicaId(id) ? getSite(1) : this;
             VirtualCluster.this.schedule(LINK_DELAY_NANOS + submitDelayNanos, () -> {
-                Entry entry =
-                        new Entry(order.size() + 2L, 0, 0, new Payload(id, INCARNATION, ++counter, false, payload));
+                Entry entry = new Entry(
+                        order.size() + 2L, 0, 0, new Payload(origin.id, INCARNATION, ++origin.counter, false, payload));
                 order.add(new OrderedEntry(nowNanos, entry));
                 orderedByteCount += payload.length;
             });
         }
 
         @Override
-        public void submit(byte[] payload) {
+        public void submit(byte[] batch) {
+            byte[] payload = ReplicaTable.isReplicaId(id)
+                    ? new ReplicaHeader(id, runId, store.getPublishedSeqno()).prependTo(batch)
+                    : batch;
+            if (duplicateDelayNanos > 0) {
+                VirtualCluster.this.schedule(duplicateDelayNanos, () -> sendToSequencer(payload));
+            }
             if (isOutboundBlocked || isWithoutSequencer || !blockedPayloads.isEmpty()) {
                 blockedPayloads.add(payload);
             } else {

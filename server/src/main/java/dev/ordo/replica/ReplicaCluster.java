@@ -7,7 +7,6 @@ import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.Store;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +17,17 @@ public final class ReplicaCluster implements Cluster {
     private final Store store;
     private final UpstreamLink link;
     private final ReportRouter router;
-    private final BooleanSupplier holdsLease;
+
     private final LongConsumer divergenceHandler;
 
     public ReplicaCluster(
-            int replicaId,
-            Store store,
-            UpstreamLink link,
-            ReportRouter router,
-            BooleanSupplier holdsLease,
-            LongConsumer divergenceHandler) {
+            int replicaId, Store store, UpstreamLink link, ReportRouter router, LongConsumer divergenceHandler) {
+
         this.replicaId = replicaId;
         this.store = store;
         this.link = link;
         this.router = router;
-        this.holdsLease = holdsLease;
+
         this.divergenceHandler = divergenceHandler;
     }
 
@@ -59,12 +54,9 @@ public final class ReplicaCluster implements Cluster {
         link.clearPendingPayloads();
     }
 
-    /** A report releases commits, so a second process with this id, which gets no lease, must not send any. */
     @Override
     public void sendToPeer(int siteId, byte[] message) {
-        if (holdsLease.getAsBoolean()) {
-            router.sendReport(siteId, message);
-        }
+        router.sendReport(siteId, message);
     }
 
     @Override

@@ -105,7 +105,6 @@ final class Replica implements Node, Follower.Listener {
                 store,
                 link,
                 router,
-                this::isCurrent,
                 seqno ->
                         transfer.discardStore("the state digest at seqno=%d differs from the sites'".formatted(seqno)));
         SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
@@ -175,10 +174,6 @@ final class Replica implements Node, Follower.Listener {
 
     private void handleReport(int sourceId, byte[] message) {
         engine.handlePeerMessage(sourceId, message);
-    }
-
-    private boolean isCurrent() {
-        return engine.isCurrent();
     }
 
     private void sampleMetrics(SiteMetrics metrics, SystemScheduler monitor) {

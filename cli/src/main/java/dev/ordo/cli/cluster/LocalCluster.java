@@ -225,6 +225,15 @@ public final class LocalCluster {
         return endpoints;
     }
 
+    /** Returns an endpoint for each of {@link #getNodeIds}, without failover. */
+    public List<Endpoint> getNodeEndpoints() throws IOException {
+        var endpoints = new ArrayList<Endpoint>();
+        for (int id : getNodeIds()) {
+            endpoints.add(getEndpoint(List.of(id)));
+        }
+        return endpoints;
+    }
+
     /** Starts each process that does not run, and returns when all sites accept updates. */
     public void start() throws IOException, InterruptedException {
         network.start();

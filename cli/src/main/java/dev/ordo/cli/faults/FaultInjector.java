@@ -160,7 +160,12 @@ final class FaultInjector {
         Thread.sleep(Duration.ofMillis(200));
         long startMicros = HistoryClock.getMicros();
         Thread.sleep(duration);
-        history.appendFault(new FaultWindow(faultName, Effect.CUT_OFF, sites, startMicros, HistoryClock.getMicros()));
+        Set<Integer> cutOffIds = new TreeSet<>(sites);
+        if (Sets.union(sites, stoppedSites).containsAll(getAllSites())) {
+            cutOffIds.addAll(cluster.getReplicaIds());
+        }
+        history.appendFault(
+                new FaultWindow(faultName, Effect.CUT_OFF, cutOffIds, startMicros, HistoryClock.getMicros()));
     }
 
     /** Ends all faults, and returns when each site is active. */
@@ -177,7 +182,7 @@ final class FaultInjector {
         }
         stoppedSites.clear();
         recordOutages();
-        waitUntilActive(getAllSites());
+        waitUntilActive(new TreeSet<>(cluster.getNodeIds()));
     }
 
     private void recordOutages() throws IOException {

@@ -68,6 +68,12 @@ public final class FaultTestCommand implements Callable<Integer> {
                     "Mounts an ext4 image for each site, for the scenarios with a full or stalled disk. Needs root.")
     boolean usesDiskImages;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "COUNT",
+            description = "Replicas, whose clients are checked like those of the sites (default: 0).")
+    int replicaCount;
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for all sites.")
     Map<String, String> settings = new HashMap<>();
 
@@ -98,6 +104,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                 }
             }
             cluster.start();
+            cluster.addReplicas(replicaCount);
             failures = new FaultTestRun(cluster, plan, directory.resolve("history"), System.out).run();
         } finally {
             shutDown(cluster);
@@ -124,10 +131,14 @@ public final class FaultTestCommand implements Callable<Integer> {
         if (!usesDiskImages && scenarios.stream().anyMatch(Scenario::needsDiskImages)) {
             throw new IllegalArgumentException("the scenarios with a full or stalled disk need --disk-images");
         }
+        if (replicaCount == 0 && scenarios.stream().anyMatch(Scenario::needsReplicas)) {
+            throw new IllegalArgumentException("the replica scenarios need --replicas");
+        }
         List<Scenario> candidates = !scenarios.isEmpty()
                 ? scenarios
                 : Arrays.stream(Scenario.values())
                         .filter(scenario -> usesDiskImages || !scenario.needsDiskImages())
+                        .filter(scenario -> replicaCount > 0 || !scenario.needsReplicas())
                         .toList();
         return randomCount == 0 ? candidates : Scenario.drawSchedule(candidates, randomCount, seed);
     }

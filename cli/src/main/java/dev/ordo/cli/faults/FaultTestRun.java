@@ -60,17 +60,18 @@ public final class FaultTestRun {
         RailLoad rail =
                 RailLoad.start(cluster, plan.updateRate(), WARM_UP_SECONDS, resultDirectory.resolve("rail.log"));
         RunResult railResult;
-        var settings = new Recorder.Settings(cluster.getEndpoints(false), 1, plan.clientCount(), plan.clientCount());
+        var settings = new Recorder.Settings(
+                cluster.getNodeEndpoints(), cluster.getNodeIds(), plan.clientCount(), plan.clientCount());
         try (var _ = Recorder.start(settings, history)) {
             runScenarios();
         } finally {
             railResult = rail.stop();
         }
-        ListTable.saveFinalLists(cluster.getEndpoints(false), history);
+        ListTable.saveFinalLists(cluster.getNodeEndpoints(), cluster.getNodeIds(), history);
         HistoryAnalysis analysis = HistoryAnalysis.analyze(history, Duration.ofMillis(1));
         analysis.print(output);
         analysis.getFailedChecks().forEach(check -> failures.add("history check " + check));
-        failures.addAll(ResultChecker.check(cluster.getEndpoints(false), List.of(railResult), false, output));
+        failures.addAll(ResultChecker.check(cluster.getNodeEndpoints(), List.of(railResult), false, output));
         List<String> mismatches = RowVerification.findMismatches(cluster, 1);
         output.println(mismatches.isEmpty() ? "ordo_verify: all sites match" : mismatches);
         failures.addAll(mismatches);

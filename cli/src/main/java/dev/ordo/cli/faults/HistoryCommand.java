@@ -8,6 +8,7 @@ import dev.ordo.cli.bench.TargetOptions;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,7 +78,11 @@ public final class HistoryCommand {
             throws IOException, SQLException, InterruptedException {
         var directory = new HistoryDirectory(target.getResultDirectory());
         if (!isOffline) {
-            ListTable.saveFinalLists(target.getEndpoints(false), directory);
+            var endpoints = target.getEndpoints(false);
+            ListTable.saveFinalLists(
+                    endpoints,
+                    IntStream.rangeClosed(1, endpoints.size()).boxed().toList(),
+                    directory);
         }
         HistoryAnalysis analysis = HistoryAnalysis.analyze(directory, Duration.ofMillis(clockSkewMillis));
         analysis.print(System.out);

@@ -46,7 +46,13 @@ public enum Scenario {
     PACKET_LOSS,
     OVERLOAD,
     OVERLOAD_LINKS,
-    SCHEMA_CHANGE_FULL_DISK;
+    SCHEMA_CHANGE_FULL_DISK,
+    REPLICA_KILL,
+    REPLICA_KILL_UPSTREAM,
+    REPLICA_PAUSE_UPSTREAM,
+    REPLICA_PAUSE,
+    REPLICA_OUTRUN,
+    REPLICA_WIPE;
 
     /** Returns the scenario that {@link #toString} calls {@code name}. */
     static Scenario parse(String name) {
@@ -64,6 +70,10 @@ public enum Scenario {
                 .toList();
     }
 
+    boolean needsReplicas() {
+        return name().startsWith("REPLICA_");
+    }
+
     boolean needsDiskImages() {
         return this == FULL_DISK || this == STALLED_DISK || this == SCHEMA_CHANGE_FULL_DISK;
     }
@@ -71,6 +81,12 @@ public enum Scenario {
     /** {@code inFlightCount} is the burst size of {@link #VIEW_CHANGE_CRASH}. */
     void inject(FaultInjector faults, int inFlightCount) throws IOException, InterruptedException, SQLException {
         switch (this) {
+            case REPLICA_KILL -> ReplicaFaults.killReplicas(faults);
+            case REPLICA_KILL_UPSTREAM -> ReplicaFaults.killUpstream(faults);
+            case REPLICA_PAUSE_UPSTREAM -> ReplicaFaults.pauseUpstream(faults);
+            case REPLICA_PAUSE -> ReplicaFaults.pauseReplica(faults);
+            case REPLICA_OUTRUN -> ReplicaFaults.outrunReplica(faults);
+            case REPLICA_WIPE -> ReplicaFaults.wipeReplica(faults);
             case KILL_SEQUENCER -> ProcessFaults.killSequencer(faults);
             case KILL_FOLLOWERS -> ProcessFaults.killFollowers(faults);
             case KILL_MINORITY -> ProcessFaults.killMinority(faults);
