@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Portal {
     static final @Nullable Object[] NO_PARAMETERS = {};
 
-/** An open scan holds its last row again, as a block, as bytes and as values. */
-private static final int OPEN_SCAN_FACTOR = 4;
+    /** An open scan holds its last row again, as a block, as bytes and as values. */
+    private static final int OPEN_SCAN_FACTOR = 4;
 
     /** Null if the statement has no result set. */
     @Nullable
@@ -86,7 +86,11 @@ private static final int OPEN_SCAN_FACTOR = 4;
     }
 
     long estimateBytes() {
-        return statementBytes + parameterBytes + (result instanceof QueryResult rows ? (isStreaming ? OPEN_SCAN_FACTOR : 1) * rows.getBufferedBytes() : 0);
+        return statementBytes
+                + parameterBytes
+                + (result instanceof QueryResult rows
+                        ? (isStreaming ? OPEN_SCAN_FACTOR : 1) * rows.getBufferedBytes()
+                        : 0);
     }
 
     void setResult(QueryResult queryResult) {

@@ -22,12 +22,15 @@ final class WorkerPool implements Executor {
 
     private static final int MAX_LONG_TASK_COUNT = 1024;
 
+    /** A thread loads a row, up to 8 MiB with its block, before it can reserve memory for it. */
+    private static final long HEAP_BYTES_PER_THREAD = 48 << 20;
+
     private final int threadCount;
     private final ThreadPoolExecutor pool;
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
 
-    WorkerPool(int threadCount) {
-        this.threadCount = threadCount;
+    WorkerPool(int maxThreadCount) {
+        this.threadCount = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, maxThreadCount);
         this.pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount + MAX_LONG_TASK_COUNT,
@@ -50,14 +53,16 @@ final class WorkerPool implements Executor {
         });
     }
 
-    /** Allows one extra thread for each long task. */
+    /** Allows one extra thread for each long task. A full heap makes all tasks long, so it adds no thread then. */
     void resize() {
         long thresholdNanos = System.nanoTime() - RESIZE_INTERVAL.toNanos();
         long longTaskCount = startNanosByThread.values().stream()
                 .filter(startNanos -> startNanos - thresholdNanos < 0)
                 .count();
         int size = threadCount + (int) Math.min(longTaskCount, MAX_LONG_TASK_COUNT);
-        if (size != pool.getCorePoolSize()) {
+        Runtime runtime = Runtime.getRuntime();
+        boolean isHeapFull = runtime.totalMemory() - runtime.freeMemory() > runtime.maxMemory() / 8 * 7;
+        if (size < pool.getCorePoolSize() || (size > pool.getCorePoolSize() && !isHeapFull)) {
             pool.setCorePoolSize(size);
         }
     }

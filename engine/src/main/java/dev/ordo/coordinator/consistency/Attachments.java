@@ -2,13 +2,12 @@ package dev.ordo.coordinator.consistency;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
-import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.broadcast.Configuration;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.AttachmentTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.ReplicaTable;
@@ -35,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Methods run on the scheduler unless they say otherwise.
  */
 public final class Attachments {
-/** Every site keeps a record of each client of each site. */
-private static final long MAX_LOCAL_CLIENT_COUNT = Runtime.getRuntime().maxMemory() / (32 << 10);
+    /** Every site keeps a record of each client of each site. */
+    private static final long MAX_LOCAL_CLIENT_COUNT = Runtime.getRuntime().maxMemory() / (32 << 10);
 
     /** A client is detached after one to two such periods without a transaction at this site. */
     private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -161,10 +160,13 @@ private static final long MAX_LOCAL_CLIENT_COUNT = Runtime.getRuntime().maxMemor
 
     /** Thread-safe. */
     public LocalClient getLocalClient(String identity) {
-if (localClients.size() >= MAX_LOCAL_CLIENT_COUNT && !localClients.containsKey(identity)) {
-throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "this site serves maxClientCount=%d distinct clients".formatted(MAX_LOCAL_CLIENT_COUNT))
-.withHint("Use fewer values of application_name or ordo.client_id. An unused one expires within a minute.");
-}
+        if (localClients.size() >= MAX_LOCAL_CLIENT_COUNT && !localClients.containsKey(identity)) {
+            throw new SqlException(
+                            SqlState.TOO_MANY_CONNECTIONS,
+                            "this site serves maxClientCount=%d distinct clients".formatted(MAX_LOCAL_CLIENT_COUNT))
+                    .withHint(
+                            "Use fewer values of application_name or ordo.client_id. An unused one expires within a minute.");
+        }
         return localClients.compute(
                 identity, (_, client) -> client == null || client.isRetired ? new LocalClient(identity) : client);
     }
