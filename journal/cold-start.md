@@ -110,3 +110,12 @@ Commit `cf3d3df` has it, as `startup.warm_up`. While the site recovered, three J
 a temporary database in the same process. On nine machines of 4 cores, at 6,000 updates/s and 27,000 reads/s, the p99 of
 the first 10 s was 1,694 and 1,073 ms with 5 s of it, and 1,661 and 1,944 ms without. It ran only 11,000 to 15,000
 statements in that time, and under load it competed with the catch-up. `TrainingRun` uses its statements.
+
+## Class loading, and what ready means
+
+A class-loading log of a start without the cache showed 0.5 s for picocli's inspection of all commands, in each of the launcher's two
+JVMs, and 0.8 s for Bouncy Castle, which Netty prefers for PEM keys. Both are gone. Three alternating starts on a very busy machine
+opened their ports after 3.9, 4.1 and 4.6 s instead of 4.1, 4.5 and 5.1 s; the later build also had other new code to load.
+
+A lease tolerates a lag of 1.5 s, so a site was ready while it still lagged. `ReadinessGate` waits until it keeps within 100 ms of the
+order. Its effect was not measured by itself. The code that serves clients is still cold at that moment.

@@ -11,3 +11,17 @@ was away for 14 to 37 s, so at times two were down.
   about 300 ms above the network delay, at the limit of the target.
 - The role's move back to `central` gave at most 297 ms. These figures leave out each site's own first seconds
   ([cold start](cold-start.md)).
+
+## Clients that move to another site
+
+The figures above leave out the restarted site's own clients. With `--failover --request-ids`, three sites at 3,000 updates/s and
+15,000 reads/s were restarted in turn, on a shared machine with 32 cores. Each row is one run.
+
+| shutdown | load average | worst second's update p99 | longest time without a commit | failed updates; reads |
+| --- | --- | --- | --- | --- |
+| All sessions end at once | 10 | 1,581 ms | 1,517 ms | 0; 0 |
+| They end one by one, and are then detached | 31 | 331 ms | 141 ms | 0; 0 |
+| The same, with two restarts inside the run | 86 | 749 ms, and 483 before any restart | 179 ms | 0; 18,774 |
+
+A moved client was still attached to the stopped site, so its commits waited for that site's lease to expire. The two changes were not
+measured separately. In the second run, reads had a p99 of up to 1.5 s for 5 s, while a site that had just restarted took the clients of the next.

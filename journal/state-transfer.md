@@ -75,3 +75,27 @@ The hour's absence ran on 4-core machines that the load nearly saturated, before
 away. The goal of a p99 rise under 10% was missed there: the donor (site 8) failed 34,433 of
 675,000 updates, and site 7 failed 28,308 without being involved, as it had at times during the hour. A fixed rate does not
 protect a donor that has no CPU to spare.
+
+## Pacing by the donor's latency
+
+Every 250 ms the donor compares its commit latency with that of the 5 s before the copy. These runs had three sites on a shared
+machine with a load average of 40 to 60 on 32 cores. The full data set and separate machines were not tried.
+
+| controller | result |
+| --- | --- |
+| 90th percentile; any high sample cuts by 15%; growth of 6% | In the queue model of `TransferPacerTest`, queues of 45 ms |
+| The same, with growth of 0.5% near the last cut | Passed the model. In a fault test it copied at 1.2 of 8 MB/s throughout |
+| Median; only a second, non-falling high sample cuts; kept | Passes the model, also with a pause in every tenth interval. A copy of 410 MB ran at 78 MB/s, still inside its ramp |
+
+Reading the second one gave three causes. Its baseline of 30 s mostly predated the joiner's failure, which had moved the quorum. An
+interval without a chunk counted as the end of the copy. And with that slow growth, 3% of high samples cancel all progress. A clean
+queue model showed none of them.
+
+The copy is not faster than before: on nine machines the joiner's link limited it, and a second donor would share that link.
+
+## A needless copy after a total restart
+
+On nine machines, two sites that were 7 entries behind asked for a state transfer after all had restarted. A starting site reported its
+applied seqno as the start of its log until its first trim. The simulator's disk passes all entries, so it never showed that. The two
+then deleted their rows to make room, which freed nothing, because a backup linked to the files. Deletion now counts only files with
+one link, and needs an active majority.
