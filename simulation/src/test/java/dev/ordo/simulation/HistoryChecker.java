@@ -28,6 +28,9 @@ final class HistoryChecker {
 
     int replayCount;
 
+/** The checkouts that committed although their escrow value had changed. */
+int escrowCommitCount;
+
     private final EventLoop loop;
     private final Map<AttemptId, Attempt> attempts = new HashMap<>();
     private final Map<String, Commit> commitsByRequestId = new HashMap<>();
@@ -110,7 +113,7 @@ final class HistoryChecker {
     private void recordCommit(Attempt attempt, long seqno) {
         check(!attempt.isRefused, "RefusedNeverCommits", attempt);
         TableModel model = modelsBySeqno.lastEntry().getValue().copy();
-        List<Result> results = attempt.execute(model, attempt.operations.size());
+        List<Result> results = attempt.isCheckout ? EscrowCheckout.applyCommit(attempt, model, () -> escrowCommitCount++) : attempt.execute(model, attempt.operations.size());
         modelsBySeqno.put(seqno, model);
         check(
                 commitsByRequestId.put(attempt.requestId, new Commit(attempt, seqno, results)) == null,

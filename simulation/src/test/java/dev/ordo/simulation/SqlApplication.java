@@ -1,5 +1,6 @@
 package dev.ordo.simulation;
 
+import org.rocksdb.Checkpoint;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Configuration;
@@ -16,16 +17,18 @@ final class SqlApplication implements Application {
     private final long batchIntervalNanos;
     private final boolean isEarlyAbortEnabled;
     private final boolean isOracleEnabled;
-    private final int idCount;
+    private final int idCount; private final boolean usesEscrow;
 
-    SqlApplication(SimulatedCluster cluster) {
+    SqlApplication(SimulatedCluster cluster) { this(cluster, false); }
+
+SqlApplication(SimulatedCluster cluster, boolean usesEscrow) { this.usesEscrow = usesEscrow;
         EventLoop loop = cluster.loop;
         this.cluster = cluster;
         this.checker = new HistoryChecker(loop);
         this.batchIntervalNanos = loop.drawDuration(MILLISECOND, 30 * MILLISECOND);
         this.isEarlyAbortEnabled = loop.drawChance(0.7);
         this.isOracleEnabled = loop.drawChance(0.3);
-        this.idCount = loop.random.nextInt(2, 20);
+        this.idCount = loop.random.nextInt(2, usesEscrow ? 4 : 20);
         for (int count = loop.random.nextInt(2, 10); count > 0; count--) {
             SqlClient client = createClient();
             loop.schedule(0, client::scheduleTransaction);
@@ -65,7 +68,7 @@ final class SqlApplication implements Application {
     }
 
     private SqlClient createClient() {
-        SqlClient client = new SqlClient(cluster, checker, "client-" + clients.size(), idCount);
+        SqlClient client = new SqlClient(cluster, checker, "client-" + clients.size(), idCount, usesEscrow);
         clients.add(client);
         return client;
     }
