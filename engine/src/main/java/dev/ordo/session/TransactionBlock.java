@@ -9,10 +9,12 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Connection;
+import dev.ordo.transaction.StatementRetry;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.TransactionOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,9 @@ final class TransactionBlock {
     /** The values from which the options of {@link #transaction} were derived. */
     private SettingValues appliedValues = SettingValues.DEFAULTS;
 
+    /** The values with which the last statement started. */
+    private SettingValues statementValues = SettingValues.DEFAULTS;
+
     /** Whether the transaction has updated or failed, which uses up the request id. */
     private boolean consumesRequestId;
 
@@ -72,6 +77,7 @@ final class TransactionBlock {
     private boolean hasAwaitedSite;
 
     private @Nullable CompletableFuture<Long> outcome;
+    private @Nullable StatementRetry retry;
 
     TransactionBlock(SessionContext context, SessionObjects objects) {
         this.context = context;
@@ -128,6 +134,7 @@ final class TransactionBlock {
 
     /** As {@link #getTransaction}, to run a statement. */
     Transaction beginStatement() {
+        statementValues = context.settings.getValues();
         Transaction current = getTransaction();
         if (state != State.IMPLICIT) {
             current.expectUpdate();
@@ -256,6 +263,14 @@ final class TransactionBlock {
         if (!outcome.isDone()) {
             return new Suspension.Completion(outcome);
         }
+        if (canRetry(outcome)) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                return Suspension.WORKER;
+            }
+            if (startRetry()) {
+                return commit(mode);
+            }
+        }
         context.tracker.endCommit(
                 !outcome.isCompletedExceptionally(),
                 !outcome.isCompletedExceptionally() && connection.wasReplayed(outcome.resultNow()));
@@ -268,9 +283,39 @@ final class TransactionBlock {
             rollback();
             throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
         }
+        if (retry != null) {
+            retry.replaceHeldResult();
+        }
         heldResults.replaceReplayed(valueContext, context);
         endTransaction(true);
         return null;
+    }
+
+    private boolean canRetry(CompletableFuture<Long> completed) {
+        return state == State.IMPLICIT
+                && completed.isCompletedExceptionally()
+                && completed.exceptionNow() instanceof SqlException error
+                && error.state() == SqlState.SERIALIZATION_FAILURE
+                && transaction != null
+                && transaction.findRetry() != null
+                && context.settings.getValues().equals(statementValues);
+    }
+
+    /** Returns whether the aborted transaction has a successor, or a new outcome. */
+    private boolean startRetry() {
+        Transaction aborted = Objects.requireNonNull(transaction);
+        retry = retry != null ? retry : Objects.requireNonNull(aborted.findRetry());
+        try {
+            Transaction attempt = retry.startAttempt(aborted);
+            if (attempt == null) {
+                return false;
+            }
+            transaction = attempt;
+            outcome = null;
+        } catch (SqlException e) {
+            outcome = CompletableFuture.failedFuture(e);
+        }
+        return true;
     }
 
     /** As {@link #commit}, in the middle of a statement: the settings of the implicit transaction stay in effect. */
@@ -340,6 +385,7 @@ final class TransactionBlock {
         state = State.IMPLICIT;
         transaction = null;
         outcome = null;
+        retry = null;
         consumesRequestId = false;
         hasAwaitedSite = false;
         savepoints.clear();

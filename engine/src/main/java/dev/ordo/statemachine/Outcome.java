@@ -23,10 +23,25 @@ public sealed interface Outcome {
      */
     record Replayed(byte[] conflictKey, List<@Nullable BufferedResult> results) implements Outcome {}
 
-    /** The transaction aborted because the row or range at key changed, for the given reason. */
-    record Conflict(byte[] key, String reason) implements Outcome {
+    /**
+     * The transaction aborted because the row or range at key changed, for the given reason.
+     *
+     * @param stepIndex the step at which replay ended, or -1 if there was none
+     * @param result that step's new result, if it differs from the one that the client has received
+     * @param error that step's new error, if it has one
+     */
+    record Conflict(
+            byte[] key,
+            String reason,
+            int stepIndex,
+            @Nullable BufferedResult result,
+            @Nullable SqlException error) implements Outcome {
         /** The reason if the origin did not send the statement. Only the origin knows why. */
         public static final String NOT_REPLAYABLE = "the statement that read it cannot be replayed";
+
+        public Conflict(byte[] key, String reason) {
+            this(key, reason, -1, null, null);
+        }
     }
 
     /** The message failed with an error for its client. */

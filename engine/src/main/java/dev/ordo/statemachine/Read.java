@@ -83,6 +83,12 @@ public record Read(
         return key.length + (end == null ? 0 : end.length);
     }
 
+    public boolean coversKey(byte[] other) {
+        return end == null
+                ? Arrays.equals(key, other)
+                : Arrays.compareUnsigned(key, other) <= 0 && Arrays.compareUnsigned(other, end) < 0;
+    }
+
     /** Returns whether this read depends on the stored row at {@link #key()}. */
     public boolean isPointRead() {
         return kind == Kind.VALUE || kind == Kind.ABSENT || kind == Kind.PRESENT;

@@ -193,6 +193,14 @@ public final class Replayer {
         /** The key of the read that caused the current step's execution. */
         byte @Nullable [] conflictKey;
 
+        int stepIndex = -1;
+
+        @Nullable
+        BufferedResult differingResult;
+
+        @Nullable
+        SqlException stepError;
+
         Execution(Message.Commit commit, BufferedTransaction transaction, ReplayContext context) {
             this.commit = commit;
             this.transaction = transaction;
@@ -211,6 +219,7 @@ public final class Replayer {
                     continue;
                 }
                 conflictKey = changedRead.key();
+                stepIndex = index;
                 firstConflictKey = firstConflictKey != null ? firstConflictKey : conflictKey;
                 Invocation invocation = step.invocation();
                 if (invocation == null) {
@@ -290,6 +299,7 @@ public final class Replayer {
             }
             if (expectedDigest != null
                     && !Arrays.equals(expectedDigest, Invocation.computeResultDigest(statement, result, escrow))) {
+                differingResult = result;
                 throw new ReplayContext.Abort("a result that the client has received would now be different");
             }
             if (escrowReader != null) {
@@ -311,7 +321,8 @@ public final class Replayer {
         }
 
         Outcome createConflict(String reason) {
-            return new Outcome.Conflict(Objects.requireNonNull(conflictKey), reason);
+            return new Outcome.Conflict(
+                    Objects.requireNonNull(conflictKey), reason, stepIndex, differingResult, stepError);
         }
 
         /** An error becomes the result of a single statement whose result is held, and otherwise a conflict. */
@@ -320,6 +331,7 @@ public final class Replayer {
             if (commit.steps().size() == 1 && invocation != null && invocation.resultDigest() == null) {
                 return new Outcome.Failed(error);
             }
+            stepError = error;
             return createConflict("a statement would now fail with SQLSTATE " + error.code());
         }
     }

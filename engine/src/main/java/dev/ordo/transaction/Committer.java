@@ -4,7 +4,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.coordinator.contention.EarlyAbort;
-import dev.ordo.sql.engine.KeyDescription;
+import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.BufferedResult;
@@ -45,12 +45,15 @@ final class Committer {
         if (leaseWait.isDone() && !site.lease.isCurrent()) {
             throw gate.createRefusal(true);
         }
+        if (transaction.hasStructuralWrites()) {
+            transaction.catalogReads.invalidateDependents();
+        }
         List<Step> steps = List.of();
         List<byte[]> chunks = List.of();
         if (transaction.isLarge()) {
             site.heapLimit.checkTransactionSize(transaction);
             chunks = CommitEncoder.encodeChunks(
-                    validateRanges(List.of(CommitEncoder.createPlainStep(transaction)), transaction)
+                    refineReads(List.of(CommitEncoder.createPlainStep(transaction)), transaction)
                             .getFirst());
 
             transaction.discardReadsAndWrites();
@@ -59,7 +62,7 @@ final class Committer {
         } else {
             steps = List.of(CommitEncoder.createPlainStep(transaction));
         }
-        steps = validateRanges(steps, transaction);
+        steps = refineReads(steps, transaction);
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(
                 transaction.getSnapshotSeqno(),
@@ -91,10 +94,11 @@ final class Committer {
         return pending.future;
     }
 
-    private List<Step> validateRanges(List<Step> steps, RecordingTransaction transaction) {
+    private List<Step> refineReads(List<Step> steps, RecordingTransaction transaction) {
+        List<Step> narrowed = transaction.catalogReads.narrowSteps(steps);
         return RangeValidation.isNeeded(site, transaction)
-                ? new RangeValidation(site, transaction).validateSteps(steps)
-                : steps;
+                ? new RangeValidation(site, transaction).validateSteps(narrowed)
+                : narrowed;
     }
 
     /** A transaction between its admission and its answer. */
@@ -105,6 +109,7 @@ final class Committer {
         final Connection connection;
         final Attachments.LocalClient client;
         final String roleName;
+        final String clientIdentity;
         final ReadGate gate;
         final Message.Commit message;
         final List<byte[]> chunks;
@@ -123,6 +128,7 @@ final class Committer {
             this.connection = connection;
             this.client = connection.getLocalClient();
             this.roleName = connection.client.getRoleName();
+            this.clientIdentity = connection.client.getClientIdentity();
             this.gate = gate;
             this.message = message;
             this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
@@ -232,6 +238,7 @@ final class Committer {
                 connection.replayedSeqno = seqno;
                 replaceHeldResults(replayed.results());
                 transaction.sequenceDraws.applyReplay(replayed.results(), connection);
+                recordContender(-1, replayed.conflictKey());
             }
             site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
                 if (!isVisible) {
@@ -269,17 +276,15 @@ final class Committer {
         }
 
         SqlException createConflictError(Outcome.Conflict conflict) {
-            KeyDescription key = site.describeKey(conflict.key());
-            String reason = conflict.reason().equals(Outcome.Conflict.NOT_REPLAYABLE)
-                    ? conflict.reason() + ": " + transaction.describeReplayObstacle(conflict.key())
-                    : conflict.reason();
-            return new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access due to a concurrent update of " + key.tableName()
-                                    + (site.canSeeKey(roleName, key) ? " at " + key.keyText() : ""))
-                    .withDetail("The transaction is aborted because " + reason + ".")
-                    .withHint("Retry the transaction.")
-                    .withTable(key.tableName());
+            recordContender(conflict.stepIndex(), conflict.key());
+            return transaction.conflictReport.createError(site, message, conflict, roleName);
+        }
+
+        private void recordContender(int stepIndex, byte[] key) {
+            site.hotRows.recordContender(
+                    key,
+                    new HotRows.Contender(
+                            transaction.conflictReport.findStatementText(stepIndex, key), clientIdentity));
         }
 
         private SqlException createUnknownOutcomeError(String reason) {

@@ -315,8 +315,7 @@ public final class Engine implements AutoCloseable {
         if (message instanceof Message.Commit commit) {
             countOutcome(outcome);
             if (!site.turns.isIdle() && outcome.isCommitted() && EarlyAbort.hasExposedRows(commit)) {
-                EarlyAbort.findExposedWrites(commit)
-                        .forEach(write -> site.turns.handleWrite(write.key(), originSiteId, nowNanos));
+                EarlyAbort.findTurnKeys(commit).forEach(key -> site.turns.handleWrite(key, originSiteId, nowNanos));
             }
         } else if (message instanceof Message.RequestTurn request) {
             site.turns.handleRequest(request.key(), originSiteId, nowNanos);

@@ -3,16 +3,12 @@ package dev.ordo.transaction;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.EscrowCapture;
 import dev.ordo.statemachine.Read;
-import dev.ordo.storage.ReadMode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,22 +27,15 @@ final class EscrowReads {
             EscrowWrites.ColumnId column,
             @Nullable List<Read> reads) {
         boolean coversRow(byte[] rowKey) {
-            return reads == null
-                    || reads.stream()
-                            .anyMatch(read -> read.end() == null
-                                    ? Arrays.equals(read.key(), rowKey)
-                                    : Arrays.compareUnsigned(read.key(), rowKey) <= 0
-                                            && Arrays.compareUnsigned(rowKey, read.end()) < 0);
+            return reads == null || reads.stream().anyMatch(read -> read.coversKey(rowKey));
         }
     }
 
-    private final CatalogStore catalogStore;
     private final RecordingTransaction transaction;
     private final List<Exposure> exposures = new ArrayList<>();
     private int examinedStepCount;
 
-    EscrowReads(CatalogStore catalogStore, RecordingTransaction transaction) {
-        this.catalogStore = catalogStore;
+    EscrowReads(RecordingTransaction transaction) {
         this.transaction = transaction;
     }
 
@@ -80,6 +69,11 @@ final class EscrowReads {
                 : new EscrowCapture(resultColumns, readColumns, List.of());
     }
 
+    boolean hasRead(ResultColumn column) {
+        return listReadColumns(examinedStepCount)
+                .contains(new EscrowWrites.ColumnId(column.tableOid(), column.columnId()));
+    }
+
     /** Forgets the steps from stepCount on. Their reads are then certified. */
     void rollbackToStep(int stepCount) {
         exposures.removeIf(exposure -> exposure.stepIndex() >= stepCount);
@@ -102,7 +96,7 @@ final class EscrowReads {
             if (captured == null || captured.result().getBuffered().rows().isEmpty()) {
                 continue;
             }
-            Catalog catalog = catalogStore.load(new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING));
+            Catalog catalog = transaction.loadCommittedCatalog();
             List<ResultColumn> columns = captured.statement().getColumns();
             for (int index = 0; index < columns.size(); index++) {
                 int columnId = columns.get(index).columnId();

@@ -73,6 +73,7 @@ final class OriginContext implements ExecutionContext {
     private long noticeByteCount;
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
+    private boolean hasSideEffects;
 
     private long @Nullable [] repeatedValues;
     private @Nullable String replayObstacle;
@@ -110,6 +111,7 @@ final class OriginContext implements ExecutionContext {
                 ? "it follows SET CONSTRAINTS"
                 : null;
         deniedConstruct = null;
+        hasSideEffects = false;
         capturedSettingNames = Set.of();
         modesBeforeStatement = getConstraintModes();
         statementStartNanos = connection.site.scheduler.getNanoTime();
@@ -208,7 +210,7 @@ final class OriginContext implements ExecutionContext {
 
     /** Returns whether the current statement has had no effect outside the transaction. */
     boolean isRepeatable() {
-        return replayObstacle == null && noticeByteCount == 0 && staleWarning == null;
+        return !hasSideEffects && noticeByteCount == 0 && staleWarning == null;
     }
 
     /** Returns what prevents the replay of the statement that was captured last, or null. */
@@ -331,6 +333,7 @@ final class OriginContext implements ExecutionContext {
             throw new SqlException(
                     SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute nextval() in a read-only transaction");
         }
+        recording.catalogReads.addSequence(sequence.oid());
         long value;
         if (recording.hasStructuralWrites() && !isInSnapshot(sequence, recording)) {
             value = SequenceStore.reserve(recording, sequence, 1).firstValue();
@@ -362,6 +365,7 @@ final class OriginContext implements ExecutionContext {
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
         requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
         replayObstacle = "it calls currval or lastval";
+        hasSideEffects = true;
         if (transaction instanceof RecordingTransaction recording) {
             recording.fixSequenceValues();
         }
@@ -479,6 +483,7 @@ final class OriginContext implements ExecutionContext {
 
     /** Returns whether the session holds lock. */
     boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits) {
+        hasSideEffects = true;
         requireWorker();
         long startNanos = connection.site.scheduler.getNanoTime();
         AdvisoryLocks.Grant grant = connection.getLocks().acquire(lock, waits);
@@ -506,6 +511,7 @@ final class OriginContext implements ExecutionContext {
             captureSetting((String) arguments[0], (String) result);
         } else {
             replayObstacle = "it calls " + name;
+            hasSideEffects = true;
         }
         return result;
     }
@@ -525,5 +531,12 @@ final class OriginContext implements ExecutionContext {
             escrowRecorder = recording.escrowReads.createRecorder();
         }
         return escrowRecorder;
+    }
+
+    @Override
+    public void reportCatalogRead() {
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.catalogReads.addAllObjects();
+        }
     }
 }

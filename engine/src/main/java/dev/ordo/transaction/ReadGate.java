@@ -83,6 +83,10 @@ final class ReadGate {
         return wait.thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
     }
 
+    void setInitialWait(long durationNanos) {
+        waitedNanos = durationNanos;
+    }
+
     /** Notes that the client has had an answer. */
     void resetWait() {
         if (waitedNanos != 0) {

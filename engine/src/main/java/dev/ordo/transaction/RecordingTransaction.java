@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
@@ -54,6 +55,8 @@ final class RecordingTransaction extends BufferedTransaction {
             boolean hasUnrecordedReads) {}
 
     final EscrowReads escrowReads;
+    final CatalogReads catalogReads;
+    final ConflictReport conflictReport = new ConflictReport(this);
 
     private final SiteServices site;
     private Snapshot snapshot;
@@ -92,7 +95,8 @@ final class RecordingTransaction extends BufferedTransaction {
     RecordingTransaction(SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isReadOnly) {
         super(reader, mode);
         this.site = site;
-        this.escrowReads = new EscrowReads(site.catalogStore, this);
+        this.escrowReads = new EscrowReads(this);
+        this.catalogReads = new CatalogReads(site, this);
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();
         this.isRecording = !isReadOnly;
@@ -101,6 +105,11 @@ final class RecordingTransaction extends BufferedTransaction {
 
     Snapshot getSnapshot() {
         return snapshot;
+    }
+
+    /** Returns the catalog of the snapshot, without a read set entry. */
+    Catalog loadCommittedCatalog() {
+        return site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
     }
 
     long getSnapshotSeqno() {
@@ -145,14 +154,18 @@ final class RecordingTransaction extends BufferedTransaction {
         }
         int readStart = 0;
         for (StepEnd step : steps) {
-            if (step.replayObstacle() != null
-                    && reads.subList(readStart, step.readEnd()).stream()
-                            .anyMatch(read -> Arrays.equals(read.key(), key))) {
+            if (step.replayObstacle() != null && hasRead(readStart, step.readEnd(), key)) {
                 return step.replayObstacle();
             }
             readStart = step.readEnd();
         }
         return "the client has received its notices, or its text or parameters exceed 64 KiB";
+    }
+
+    /** Returns whether key is among the reads in {@code [fromIndex, toIndex)}. Every statement reads the catalog. */
+    boolean hasRead(int fromIndex, int toIndex, byte[] key) {
+        return key[0] == CATALOG_PREFIX
+                || reads.subList(fromIndex, toIndex).stream().anyMatch(read -> Arrays.equals(read.key(), key));
     }
 
     boolean isLarge() {
@@ -270,6 +283,8 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Undoes the writes of the current statement. Its reads stay, because the client learns of its error. */
     void failStatement() {
+        catalogReads.addAllObjects(); // The error may be that an object does not exist.
+
         closeStatementCursors();
         rollbackToSavepoint(statementWriteStart);
         endStep(null, "it has failed");

@@ -12,6 +12,7 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.transaction.activity.StatementTexts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +52,11 @@ final class SiteRelations {
                             new ResultColumn("key", Types.TEXT),
                             new ResultColumn("replays", Types.INT8),
                             new ResultColumn("aborts", Types.INT8),
-                            new ResultColumn("early_aborts", Types.INT8))),
+                            new ResultColumn("early_aborts", Types.INT8),
+                            new ResultColumn("recent_replays", Types.INT8),
+                            new ResultColumn("recent_aborts", Types.INT8),
+                            new ResultColumn("statement", Types.TEXT),
+                            new ResultColumn("client", Types.TEXT))),
             new SiteObjects.Relation(
                     STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))),
             ReplicaAdministration.RELATION);
@@ -100,13 +105,22 @@ final class SiteRelations {
         Role role = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load).findRole(context.getRoleName());
         boolean showsKeys = role != null && role.isSuperuser();
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (HotRow row : describeHotRows(site, site.hotRows.getTopRows().stream())) {
+        for (HotRows.Activity activity : site.hotRows.listActivities()) {
+            HotRows.Row row = activity.total();
+            KeyDescription key = site.describeKey(row.key());
+            HotRows.Contender contender = showsKeys ? row.contender() : null;
             rows.add(new @Nullable Object[] {
-                row.tableName(),
-                showsKeys ? row.keyText() : null,
+                key.tableName(),
+                showsKeys ? key.keyText() : null,
                 row.replayCount(),
                 row.abortCount(),
-                row.earlyAbortCount()
+                row.earlyAbortCount(),
+                activity.recent().replayCount(),
+                activity.recent().abortCount() + activity.recent().earlyAbortCount(),
+                contender == null || contender.statementText() == null
+                        ? null
+                        : StatementTexts.normalize(contender.statementText()),
+                contender == null ? null : contender.clientIdentity().replace('\0', ' ')
             });
         }
         return rows;

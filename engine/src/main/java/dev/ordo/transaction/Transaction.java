@@ -69,6 +69,10 @@ public final class Transaction {
     private long snapshotNanos;
     private @Nullable SnapshotAdvance advance;
     private boolean hasRequestedWatches;
+    private boolean hasSavepoints;
+
+    /** Null unless the transaction is one statement that can run again. */
+    private @Nullable StatementRetry retry;
 
     /** Whether the snapshot was taken without a lease. A later lease does not make it current. */
     private boolean isSnapshotStale;
@@ -212,7 +216,11 @@ public final class Transaction {
         if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
             site.admission.checkFirstWrite();
         }
+        retry = null;
         QueryResult result = runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
+        if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
+            retry = new StatementRetry(connection, statement, parameters, result, snapshotNanos);
+        }
         hasRunUpdate |=
                 isUpdate && result.isBuffered() && !result.getCommandTag().startsWith("SELECT");
         if (isUpdate) {
@@ -236,6 +244,9 @@ public final class Transaction {
         CapturedStatement captured =
                 current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
         current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
+        if ((captured == null || context.isDenied()) && current.isRecording() && current.isReplayable()) {
+            current.conflictReport.addUnreplayableStatement(statement);
+        }
         if (captured != null && context.isDenied()) {
             reexecution.addDeniedStatement(current, captured);
         }
@@ -264,6 +275,7 @@ public final class Transaction {
      */
     public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, ReadMode mode) {
         RecordingTransaction current = enterStatement(isUpdate, mode);
+        retry = null;
         T result = runGuarded(current, mode, () -> operation.run(current, context));
         hasRunUpdate |= isUpdate;
         if (isUpdate) {
@@ -283,6 +295,7 @@ public final class Transaction {
     /** Records that the client has received, or may have received, the results of all statements so far. */
     public void markResultsReceived() {
         gate.resetWait();
+        retry = null;
         if (recording != null) {
             recording.markResultsReceived();
         }
@@ -315,6 +328,7 @@ public final class Transaction {
 
     /** Returns a savepoint, which needs no release. */
     public int createSavepoint() {
+        hasSavepoints = true;
         return recording == null ? 0 : recording.getStepCount();
     }
 
@@ -381,6 +395,9 @@ public final class Transaction {
                 runGuarded(current, mode, () -> checkDeferredConstraints(current));
                 current.endStep(null, "it is the check of a deferred constraint");
             }
+            if (hasSavepoints) {
+                current.conflictReport.recordSavepoint();
+            }
             outcome = site.committer.commit(
                     current,
                     context.getTransactionTimestamp(),
@@ -395,6 +412,16 @@ public final class Transaction {
         recording = null;
         isEnded = true;
         return outcome;
+    }
+
+    /** Returns null unless the transaction is one statement without side effects, whose result is still held. */
+    public @Nullable StatementRetry findRetry() {
+        return retry;
+    }
+
+    /** Counts durationNanos towards the bound on the next answer. */
+    void setInitialWait(long durationNanos) {
+        gate.setInitialWait(durationNanos);
     }
 
     /** Ends the transaction without effect. It does nothing if the transaction has ended, or is committing. */

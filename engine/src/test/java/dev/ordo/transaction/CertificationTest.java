@@ -96,7 +96,10 @@ class CertificationTest {
         first.execute("INSERT INTO seats VALUES (1, 'ann')");
         second.execute("INSERT INTO seats VALUES (2, 'ann')");
 
-        commitBothExpectingConflict();
+        CompletableFuture<Long> winner = first.startCommit();
+        cluster.runFor(Duration.ofMillis(5));
+        assertThat(catchError(second::commit).code()).isEqualTo(isReplayEnabled ? "23505" : "40001");
+        cluster.await(winner);
     }
 
     @Test

@@ -58,6 +58,23 @@ class HeldResultTest extends ServerFixture {
     }
 
     @Test
+    void originRetriesAnAutocommitStatementThatCannotBeReplayed() throws IOException {
+        String sale = "UPDATE seats SET sold = sold + 1 RETURNING to_char(sold, 'FM999'), 1 / (202 - sold)";
+        client.pipeline(sale);
+        commitConflictAfter(1);
+        assertThat(client.sync()).containsExactly("1", "2", "D:101|0", "C:UPDATE 1", "Z:I");
+
+        client.pipeline(sale);
+        commitConflictAfter(1);
+        assertThat(client.sync()).containsExactly("1", "2", "E:22012", "Z:I");
+
+        client.pipeline(sale.replace("202", "0")).add('H').readUntil("C:");
+        commitConflictAfter(0);
+        assertThat(client.sync()).containsExactly("E:40001", "Z:I");
+        assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly("301");
+    }
+
+    @Test
     void flushMakesTheResultReceived() throws IOException {
         assertThat(client.pipeline(SELL).add('H').readUntil("C:")).contains("D:1");
         commitConflictAfter(0);

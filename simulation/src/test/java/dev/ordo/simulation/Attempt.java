@@ -19,8 +19,8 @@ final class Attempt {
     /** Whether the client was told that the attempt did not commit. */
     boolean isRefused;
 
-/** Whether it reads an escrow value, and then writes it. */
-boolean isCheckout;
+    /** Whether it reads an escrow value, and then writes it. */
+    boolean isCheckout;
 
     Attempt(String requestId, int siteId, List<Operation> operations, boolean undoesFirstOperation) {
         this.requestId = requestId;

@@ -21,16 +21,20 @@ class DatabaseSimulationTest {
     }
 
     @Test
-void keepsEscrowColumnsExactUnderRandomFaults() {
- LongAdder escrowCommitCount = new LongAdder();
- SeedRunner.runSeeds(100, seed -> {
-  RandomSimulation simulation = new RandomSimulation(seed, cluster -> new SqlApplication(cluster, true));
-  simulation.run();
-  escrowCommitCount.add(((SqlApplication) simulation.getApplication()).checker.escrowCommitCount); });
+    void keepsEscrowColumnsExactUnderRandomFaults() {
+        LongAdder escrowCommitCount = new LongAdder();
+        SeedRunner.runSeeds(100, seed -> {
+            RandomSimulation simulation = new RandomSimulation(seed, cluster -> new SqlApplication(cluster, true));
+            simulation.run();
+            escrowCommitCount.add(((SqlApplication) simulation.getApplication()).checker.escrowCommitCount);
+        });
 
- assertThat(escrowCommitCount.sum()).as("checkouts that committed on a changed value").isPositive(); }
+        assertThat(escrowCommitCount.sum())
+                .as("checkouts that committed on a changed value")
+                .isPositive();
+    }
 
-@Test
+    @Test
     void givesOneTracePerSeed() {
         for (long seed = 1; seed <= 20; seed++) {
             assertThat(simulate(seed)).isEqualTo(simulate(seed)).isNotEqualTo(simulate(-seed));

@@ -28,8 +28,8 @@ final class HistoryChecker {
 
     int replayCount;
 
-/** The checkouts that committed although their escrow value had changed. */
-int escrowCommitCount;
+    /** The checkouts that committed although their escrow value had changed. */
+    int escrowCommitCount;
 
     private final EventLoop loop;
     private final Map<AttemptId, Attempt> attempts = new HashMap<>();
@@ -113,7 +113,9 @@ int escrowCommitCount;
     private void recordCommit(Attempt attempt, long seqno) {
         check(!attempt.isRefused, "RefusedNeverCommits", attempt);
         TableModel model = modelsBySeqno.lastEntry().getValue().copy();
-        List<Result> results = attempt.isCheckout ? EscrowCheckout.applyCommit(attempt, model, () -> escrowCommitCount++) : attempt.execute(model, attempt.operations.size());
+        List<Result> results = attempt.isCheckout
+                ? EscrowCheckout.applyCommit(attempt, model, () -> escrowCommitCount++)
+                : attempt.execute(model, attempt.operations.size());
         modelsBySeqno.put(seqno, model);
         check(
                 commitsByRequestId.put(attempt.requestId, new Commit(attempt, seqno, results)) == null,

@@ -1,12 +1,12 @@
 package dev.ordo.simulation;
 
-import org.rocksdb.Checkpoint;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayList;
 import java.util.List;
+import org.rocksdb.Checkpoint;
 
 /** The whole database: an {@link EngineReplica} at each site, and {@link SqlClient}s that move between the sites. */
 final class SqlApplication implements Application {
@@ -17,11 +17,15 @@ final class SqlApplication implements Application {
     private final long batchIntervalNanos;
     private final boolean isEarlyAbortEnabled;
     private final boolean isOracleEnabled;
-    private final int idCount; private final boolean usesEscrow;
+    private final int idCount;
+    private final boolean usesEscrow;
 
-    SqlApplication(SimulatedCluster cluster) { this(cluster, false); }
+    SqlApplication(SimulatedCluster cluster) {
+        this(cluster, false);
+    }
 
-SqlApplication(SimulatedCluster cluster, boolean usesEscrow) { this.usesEscrow = usesEscrow;
+    SqlApplication(SimulatedCluster cluster, boolean usesEscrow) {
+        this.usesEscrow = usesEscrow;
         EventLoop loop = cluster.loop;
         this.cluster = cluster;
         this.checker = new HistoryChecker(loop);

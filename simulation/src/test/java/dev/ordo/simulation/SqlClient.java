@@ -41,7 +41,8 @@ final class SqlClient {
     private final EventLoop loop;
     private final HistoryChecker checker;
     private final String identity;
-    private final int idCount; private final boolean usesEscrow;
+    private final int idCount;
+    private final boolean usesEscrow;
     private final double moveProbability;
     private int siteId;
     private int requestCount;
@@ -49,7 +50,8 @@ final class SqlClient {
     private Execution execution;
     private boolean isStopped;
 
-    SqlClient(SimulatedCluster cluster, HistoryChecker checker, String identity, int idCount, boolean usesEscrow) { this.usesEscrow = usesEscrow;
+    SqlClient(SimulatedCluster cluster, HistoryChecker checker, String identity, int idCount, boolean usesEscrow) {
+        this.usesEscrow = usesEscrow;
         this.cluster = cluster;
         this.loop = cluster.loop;
         this.checker = checker;
@@ -72,11 +74,14 @@ final class SqlClient {
                 return;
             }
             if (usesEscrow) {
- // Only a checkout receives a result before its commit.
- List<Operation> operations = loop.drawChance(0.6) ? EscrowCheckout.drawOperations(loop.random, idCount) : List.of(Operation.draw(loop.random, idCount, false));
- startAttempt(identity + "-" + requestCount++, operations, false, new HashSet<>());
- return; }
-boolean isQuery = loop.drawChance(0.3);
+                // Only a checkout receives a result before its commit.
+                List<Operation> operations = loop.drawChance(0.6)
+                        ? EscrowCheckout.drawOperations(loop.random, idCount)
+                        : List.of(Operation.draw(loop.random, idCount, false));
+                startAttempt(identity + "-" + requestCount++, operations, false, new HashSet<>());
+                return;
+            }
+            boolean isQuery = loop.drawChance(0.3);
             List<Operation> operations = Stream.generate(() -> Operation.draw(loop.random, idCount, isQuery))
                     .limit(loop.random.nextInt(1, 5))
                     .toList();
@@ -118,7 +123,11 @@ boolean isQuery = loop.drawChance(0.3);
                 ? ReadConsistency.SESSION
                 : loop.drawChance(0.5) ? ReadConsistency.STRICT : ReadConsistency.STALE;
         Attempt attempt = new Attempt(requestId, siteId, operations, undoesFirstOperation);
-        int receivedCount = loop.drawChance(0.5) ? 0 : loop.random.nextInt(operations.size() + 1); if (usesEscrow) { attempt.isCheckout = operations.size() > 1; receivedCount = attempt.isCheckout ? Math.max(1, receivedCount) : 0; }
+        int receivedCount = loop.drawChance(0.5) ? 0 : loop.random.nextInt(operations.size() + 1);
+        if (usesEscrow) {
+            attempt.isCheckout = operations.size() > 1;
+            receivedCount = attempt.isCheckout ? Math.max(1, receivedCount) : 0;
+        }
         new Execution(process, attempt, consistency, receivedCount, end -> {
                     if (end == End.UNKNOWN && !isStopped) {
                         startAttempt(requestId, operations, undoesFirstOperation, triedSiteIds);
@@ -214,8 +223,10 @@ boolean isQuery = loop.drawChance(0.3);
 
         private void executeNextOperation() {
             int savepoint = transaction.createSavepoint();
-            if (attempt.isCheckout && results.size() == 1) { EscrowCheckout.computeWrite(attempt); }
-Operation operation = attempt.operations.get(results.size());
+            if (attempt.isCheckout && results.size() == 1) {
+                EscrowCheckout.computeWrite(attempt);
+            }
+            Operation operation = attempt.operations.get(results.size());
             Object[] parameters = {operation.id(), operation.kind(), operation.amount()};
             try {
                 QueryResult result = execute(operation.statement().text, PARAMETER_TYPES, parameters);
@@ -301,7 +312,10 @@ Operation operation = attempt.operations.get(results.size());
         private void createTable() {
             answeredNanos = loop.getNowNanos();
             beginTransaction(null);
-            TableModel.SCHEMA.forEach(text -> execute(text, List.of(), new Object[0])); if (usesEscrow) { execute(TableModel.ESCROW_DECLARATION, List.of(), new Object[0]); }
+            TableModel.SCHEMA.forEach(text -> execute(text, List.of(), new Object[0]));
+            if (usesEscrow) {
+                execute(TableModel.ESCROW_DECLARATION, List.of(), new Object[0]);
+            }
             await(transaction.commit(ReadMode.BLOCKING), _ -> end(End.ABORTED));
         }
 

@@ -1,7 +1,7 @@
 package dev.ordo.simulation;
 
-import java.util.EnumSet;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,9 +15,10 @@ final class TableModel {
             "CREATE TABLE item (id bigint PRIMARY KEY, kind bigint NOT NULL, amount bigint NOT NULL)",
             "CREATE INDEX item_kind ON item (kind)");
 
-    static final String ESCROW_DECLARATION = "ALTER TABLE item ADD CHECK (amount >= 0), ALTER amount SET (escrow = true)";
+    static final String ESCROW_DECLARATION =
+            "ALTER TABLE item ADD CHECK (amount >= 0), ALTER amount SET (escrow = true)";
 
-/** The statements. {@code $1} is an id, {@code $2} a kind, and {@code $3} an amount. */
+    /** The statements. {@code $1} is an id, {@code $2} a kind, and {@code $3} an amount. */
     enum Statement {
         READ("SELECT kind, amount FROM item WHERE id = $1"),
         READ_ALL("SELECT id, kind, amount FROM item ORDER BY id"),
@@ -32,8 +33,8 @@ final class TableModel {
         ADD_TO_KIND("UPDATE item SET amount = amount + $3 WHERE kind = $2"),
         COPY_COUNT("UPDATE item SET amount = (SELECT count(*) FROM item WHERE kind = $2) WHERE id = $1"),
         DELETE("DELETE FROM item WHERE id = $1"),
-/** Only in a checkout, where the client computes {@code $3} from its {@link #READ}. */
-SET_AMOUNT("UPDATE item SET amount = $3 WHERE id = $1");
+        /** Only in a checkout, where the client computes {@code $3} from its {@link #READ}. */
+        SET_AMOUNT("UPDATE item SET amount = $3 WHERE id = $1");
 
         final String text;
 
@@ -48,7 +49,8 @@ SET_AMOUNT("UPDATE item SET amount = $3 WHERE id = $1");
 
     /** A statement with its parameters. */
     record Operation(Statement statement, long id, long kind, long amount) {
-        private static final List<Statement> STATEMENTS = List.copyOf(EnumSet.complementOf(EnumSet.of(Statement.SET_AMOUNT)));
+        private static final List<Statement> STATEMENTS =
+                List.copyOf(EnumSet.complementOf(EnumSet.of(Statement.SET_AMOUNT)));
         private static final int KIND_COUNT = 3;
 
         static Operation draw(RandomGenerator random, int idCount, boolean isQuery) {
@@ -109,7 +111,7 @@ SET_AMOUNT("UPDATE item SET amount = $3 WHERE id = $1");
             case SELL ->
                 row == null || row.amount() < amount ? count(0) : put(id, new Row(row.kind(), row.amount() - amount));
             case SET_AMOUNT -> row == null ? count(0) : put(id, new Row(row.kind(), amount));
-case SET_KIND -> row == null ? count(0) : put(id, new Row(kind, row.amount()));
+            case SET_KIND -> row == null ? count(0) : put(id, new Row(kind, row.amount()));
             case ADD_TO_KIND -> {
                 rows.replaceAll((_, other) -> other.kind() == kind ? new Row(kind, other.amount() + amount) : other);
                 yield count(countKind(kind));

@@ -90,4 +90,7 @@ public interface ExecutionContext extends FunctionContext {
     default @Nullable EscrowWrites getEscrowWrites() {
         return null;
     }
+
+    /** Reports that the result may depend on any object of the catalog, and not only on those that the statement uses. */
+    default void reportCatalogRead() {}
 }

@@ -1,17 +1,8 @@
 package dev.ordo.acceptance.clients;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.ToIntFunction;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import dev.ordo.acceptance.TestCluster;
 import dev.ordo.bench.Parallel;
 import jakarta.persistence.Entity;
@@ -21,13 +12,21 @@ import jakarta.persistence.Id;
 import jakarta.persistence.LockModeType;
 import jakarta.persistence.ManyToOne;
 import jakarta.persistence.PersistenceException;
-import com.google.common.base.Throwables;
-import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.hibernate.Session;
 import org.hibernate.SessionFactory;
 import org.hibernate.jpa.HibernatePersistenceConfiguration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The usual checkouts of two ORMs, on one row with an escrow column, from three sites at once. */
 class EscrowCheckoutTest {
@@ -43,19 +42,43 @@ class EscrowCheckoutTest {
     private static Program program;
 
     @Entity(name = "Event")
-    static class Event { @Id int id; int price; int capacity; int sold; }
+    static class Event {
+        @Id
+        int id;
+
+        int price;
+        int capacity;
+        int sold;
+    }
 
     @Entity(name = "Booking")
     static class Booking {
-        @Id @GeneratedValue(strategy = GenerationType.IDENTITY) Long id;
-        @ManyToOne(optional = false) Event event;
+        @Id
+        @GeneratedValue(strategy = GenerationType.IDENTITY)
+        Long id;
+
+        @ManyToOne(optional = false)
+        Event event;
+
         int price;
     }
 
     @BeforeAll
     static void startSites() throws Exception {
         cluster = TestCluster.startWithDelays(SITE_COUNT);
-        program = new Program(cluster.getDirectory(), Map.of("PGHOST", "127.0.0.1", "PGPORT", Integer.toString(cluster.getPort(1)), "PGUSER", "ordo", "PGPASSWORD", TestCluster.PASSWORD, "PGAPPNAME", "shop"));
+        program = new Program(
+                cluster.getDirectory(),
+                Map.of(
+                        "PGHOST",
+                        "127.0.0.1",
+                        "PGPORT",
+                        Integer.toString(cluster.getPort(1)),
+                        "PGUSER",
+                        "ordo",
+                        "PGPASSWORD",
+                        TestCluster.PASSWORD,
+                        "PGAPPNAME",
+                        "shop"));
         runSql("""
                 CREATE TABLE event (id int PRIMARY KEY, price int, capacity int, sold int CHECK (sold <= capacity));
                 CREATE TABLE booking (id bigserial PRIMARY KEY, price int,
@@ -68,36 +91,55 @@ class EscrowCheckoutTest {
     }
 
     @AfterAll
-    static void stopSites() { cluster.close(); }
+    static void stopSites() {
+        cluster.close();
+    }
 
     @BeforeEach
-    void resetEvent() throws Exception { runSql("DELETE FROM booking; DELETE FROM event; INSERT INTO event VALUES (1, 25, " + CAPACITY + ", 0)"); }
+    void resetEvent() throws Exception {
+        runSql("DELETE FROM booking; DELETE FROM event; INSERT INTO event VALUES (1, 25, " + CAPACITY + ", 0)");
+    }
 
-    private static String runSql(String sql) throws Exception { return program.run("psql", "-X", "-At", "-v", "ON_ERROR_STOP=1", "-c", sql).strip(); }
+    private static String runSql(String sql) throws Exception {
+        return program.run("psql", "-X", "-At", "-v", "ON_ERROR_STOP=1", "-c", sql)
+                .strip();
+    }
 
     private static void assertSoldOut() throws Exception {
-        assertThat(runSql("SELECT sold, (SELECT count(*) FROM booking) FROM event")).isEqualTo(CAPACITY + "|" + CAPACITY);
+        assertThat(runSql("SELECT sold, (SELECT count(*) FROM booking) FROM event"))
+                .isEqualTo(CAPACITY + "|" + CAPACITY);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"load_then_update", "lock_add_save"})
     void djangoSellsExactlyTheCapacity(String checkout) throws Exception {
         program.assumeInstalled("/usr/bin/python3 -c 'import django, psycopg2'");
-        String ports = IntStream.rangeClosed(1, SITE_COUNT).mapToObj(site -> Integer.toString(cluster.getPort(site))).collect(Collectors.joining(","));
+        String ports = IntStream.rangeClosed(1, SITE_COUNT)
+                .mapToObj(site -> Integer.toString(cluster.getPort(site)))
+                .collect(Collectors.joining(","));
 
-        assertThat(program.run("/usr/bin/python3", SingleSiteFixture.getResourcePath("django_checkout.py"), checkout, ports, Integer.toString(BUYER_COUNT), Integer.toString(FIRST_ORDER_COUNT)))
-            .isEqualTo("sale_count=" + CAPACITY + "\n");
+        assertThat(program.run(
+                        "/usr/bin/python3",
+                        SingleSiteFixture.getResourcePath("django_checkout.py"),
+                        checkout,
+                        ports,
+                        Integer.toString(BUYER_COUNT),
+                        Integer.toString(FIRST_ORDER_COUNT)))
+                .isEqualTo("sale_count=" + CAPACITY + "\n");
         assertSoldOut();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void hibernateSellsExactlyTheCapacity(boolean locksRow) throws Exception {
-        List<SessionFactory> sites = IntStream.rangeClosed(1, SITE_COUNT).mapToObj(EscrowCheckoutTest::createSessionFactory).toList();
+        List<SessionFactory> sites = IntStream.rangeClosed(1, SITE_COUNT)
+                .mapToObj(EscrowCheckoutTest::createSessionFactory)
+                .toList();
         try {
             int saleCount = runBuyers(sites, site -> {
                 for (int index = 0; index < FIRST_ORDER_COUNT; index++) {
-                    site.inTransaction(session -> assertThat(sellTicket(session, locksRow)).isTrue());
+                    site.inTransaction(
+                            session -> assertThat(sellTicket(session, locksRow)).isTrue());
                 }
                 return FIRST_ORDER_COUNT;
             });
@@ -111,33 +153,46 @@ class EscrowCheckoutTest {
     }
 
     private static SessionFactory createSessionFactory(int site) {
-        return new HibernatePersistenceConfiguration("shop").managedClasses(Event.class, Booking.class)
-            .jdbcUrl("jdbc:postgresql://127.0.0.1:%d/ordo?user=ordo&password=%s&ApplicationName=shop".formatted(cluster.getPort(site), TestCluster.PASSWORD))
-            .createEntityManagerFactory();
+        return new HibernatePersistenceConfiguration("shop")
+                .managedClasses(Event.class, Booking.class)
+                .jdbcUrl("jdbc:postgresql://127.0.0.1:%d/ordo?user=ordo&password=%s&ApplicationName=shop"
+                        .formatted(cluster.getPort(site), TestCluster.PASSWORD))
+                .createEntityManagerFactory();
     }
 
     private static int runBuyers(List<SessionFactory> sites, ToIntFunction<SessionFactory> buyer) throws Exception {
-        List<Callable<Integer>> tasks = IntStream.range(0, BUYER_COUNT).<Callable<Integer>>mapToObj(index -> () -> buyer.applyAsInt(sites.get(index % SITE_COUNT))).toList();
+        List<Callable<Integer>> tasks = IntStream.range(0, BUYER_COUNT)
+                .<Callable<Integer>>mapToObj(index -> () -> buyer.applyAsInt(sites.get(index % SITE_COUNT)))
+                .toList();
         return Parallel.callAll(BUYER_COUNT, tasks).stream().reduce(0, Integer::sum);
     }
 
     private static int buyUntilSoldOut(SessionFactory site, boolean locksRow) {
         for (int saleCount = 0; ; ) {
             try {
-                if (!site.<Boolean>fromTransaction(session -> sellTicket(session, locksRow))) { return saleCount; }
+                if (!site.<Boolean>fromTransaction(session -> sellTicket(session, locksRow))) {
+                    return saleCount;
+                }
                 saleCount++;
             } catch (PersistenceException e) {
-                if (!(Throwables.getRootCause(e) instanceof SQLException cause && cause.getSQLState().equals("40001"))) { throw e; }
+                if (!(Throwables.getRootCause(e) instanceof SQLException cause
+                        && cause.getSQLState().equals("40001"))) {
+                    throw e;
+                }
             }
         }
     }
 
     private static boolean sellTicket(Session session, boolean locksRow) {
         Event event = session.find(Event.class, 1, locksRow ? LockModeType.PESSIMISTIC_WRITE : LockModeType.NONE);
-        if (event.sold >= event.capacity) { return false; }
+        if (event.sold >= event.capacity) {
+            return false;
+        }
         if (locksRow) {
             event.sold++;
-        } else if (session.createMutationQuery("update Event set sold = sold + 1 where id = 1 and sold < capacity").executeUpdate() == 0) {
+        } else if (session.createMutationQuery("update Event set sold = sold + 1 where id = 1 and sold < capacity")
+                        .executeUpdate()
+                == 0) {
             return false;
         }
         Booking booking = new Booking();

@@ -63,9 +63,9 @@ public final class EarlyAbort {
                 || steps.stream().mapToInt(step -> step.reads().size()).sum() > MAX_CHECKED_READ_COUNT) {
             return null;
         }
-        for (Write write : turns.isIdle() ? List.<Write>of() : findExposedWrites(commit)) {
-            if (turns.isReservedForOtherSite(write.key())) {
-                return new Outcome.Conflict(write.key(), "another site has the turn on this contended row");
+        for (byte[] key : turns.isIdle() ? List.<byte[]>of() : findTurnKeys(commit)) {
+            if (turns.isReservedForOtherSite(key)) {
+                return new Outcome.Conflict(key, "another site has the turn on this contended row");
             }
         }
         try (Snapshot latest = store.acquireSnapshot()) {
@@ -114,8 +114,26 @@ public final class EarlyAbort {
         }
     }
 
+    /** Returns the rows, and the starts of the ranges, that commit changes after its client has seen them. */
+    public static List<byte[]> findTurnKeys(Message.Commit commit) {
+        List<byte[]> keys = new ArrayList<>(
+                findExposedWrites(commit).stream().map(Write::key).toList());
+        commit.steps().stream()
+                .filter(step -> step.invocation() != null
+                        && step.invocation().hasExposedRows()
+                        && !step.invocation().returnsEscrowColumn())
+                .flatMap(step -> step.reads().stream())
+                .filter(read -> read.end() != null)
+                .limit(MAX_CHECKED_READ_COUNT)
+                .filter(range -> commit.steps().stream()
+                        .flatMap(step -> step.writes().stream())
+                        .anyMatch(write -> range.coversKey(write.key())))
+                .forEach(range -> keys.add(range.key()));
+        return keys;
+    }
+
     /** Returns the writes of commit to rows whose value its client has seen. */
-    public static List<Write> findExposedWrites(Message.Commit commit) {
+    private static List<Write> findExposedWrites(Message.Commit commit) {
         List<byte[]> exposedKeys = new ArrayList<>();
         List<Write> writes = new ArrayList<>();
         for (Step step : commit.steps()) {

@@ -1,5 +1,6 @@
 package dev.ordo.coordinator.contention;
 
+import com.google.common.collect.Sets;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Counts replays and aborts by key, for {@code ordo_hot_rows}. When full, it keeps the highest counts. Thread-safe. */
 public final class HotRows {
@@ -16,13 +18,33 @@ public final class HotRows {
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** The counts of one key. earlyAbortCount covers this site's clients only. */
-    public record Row(byte[] key, long replayCount, long abortCount, long earlyAbortCount) {
+    public record Row(
+            byte[] key,
+            long replayCount,
+            long abortCount,
+            long earlyAbortCount,
+            @Nullable Contender contender) {
         long getTotalCount() {
             return replayCount + abortCount + earlyAbortCount;
         }
     }
 
+    /** The counts of one key since the site started, and in the last complete window. */
+    public record Activity(Row total, Row recent) {}
+
+    /** The last local transaction that conflicted on a key. statementText is null if it was not kept. */
+    public record Contender(@Nullable String statementText, String clientIdentity) {
+        private static final int MAX_TEXT_LENGTH = 4096;
+
+        public Contender {
+            statementText = statementText != null && statementText.length() <= MAX_TEXT_LENGTH ? statementText : null;
+        }
+    }
+
     private static final class Counts {
+        @Nullable
+        Contender contender;
+
         long replayCount;
         long abortCount;
         long earlyAbortCount;
@@ -45,6 +67,10 @@ public final class HotRows {
         count(key, counts -> counts.earlyAbortCount++);
     }
 
+    public synchronized void recordContender(byte[] key, Contender contender) {
+        getCounts(totalCounts, key).contender = contender;
+    }
+
     private synchronized void count(byte[] key, Consumer<Counts> increment) {
         increment.accept(getCounts(totalCounts, key));
         increment.accept(getCounts(windowCounts, key));
@@ -58,12 +84,22 @@ public final class HotRows {
         }
     }
 
-    /** Returns the keys with the highest counts since the site started, highest first. */
-    public synchronized List<Row> getTopRows() {
-        return selectTopRows(totalCounts);
+    /** Returns the keys that are hot now, and then those with the highest counts since the site started. */
+    public synchronized List<Activity> listActivities() {
+        return Sets.union(totalCounts.keySet(), previousWindowCounts.keySet()).stream()
+                .map(key -> {
+                    Counts recent = previousWindowCounts.getOrDefault(key, new Counts());
+                    return new Activity(createRow(key, totalCounts.getOrDefault(key, recent)), createRow(key, recent));
+                })
+                .sorted(Comparator.<Activity>comparingLong(
+                                activity -> activity.recent().getTotalCount())
+                        .thenComparingLong(activity -> activity.total().getTotalCount())
+                        .reversed())
+                .limit(REPORTED_KEY_COUNT)
+                .toList();
     }
 
-    /** As {@link #getTopRows()}, for the last complete window of two seconds. */
+    /** Returns the keys with the highest counts in the last complete window of two seconds. */
     public synchronized List<Row> getRecentRows() {
         return selectTopRows(previousWindowCounts);
     }
@@ -78,7 +114,7 @@ public final class HotRows {
 
     @SuppressWarnings("ByteBufferBackingArray") // Every buffer wraps a whole key.
     private static Row createRow(ByteBuffer key, Counts counts) {
-        return new Row(key.array(), counts.replayCount, counts.abortCount, counts.earlyAbortCount);
+        return new Row(key.array(), counts.replayCount, counts.abortCount, counts.earlyAbortCount, counts.contender);
     }
 
     private static Counts getCounts(Map<ByteBuffer, Counts> countsByKey, byte[] key) {

@@ -16,6 +16,8 @@ class HotRowsTest {
         rows.tick(TimeUnit.SECONDS.toNanos(4));
 
         assertThat(rows.getRecentRows()).extracting(row -> (int) row.key()[0]).containsExactly(2);
-        assertThat(rows.getTopRows()).extracting(row -> (int) row.key()[0]).containsExactly(1, 2);
+        assertThat(rows.listActivities())
+                .extracting(activity -> (int) activity.total().key()[0])
+                .containsExactly(2, 1);
     }
 }

@@ -17,4 +17,7 @@ public interface CatalogContext extends FunctionContext {
 
     /** Returns the statement's transaction. */
     KeyValueTransaction getTransaction();
+
+    /** Reports that the result may depend on any object of the catalog. */
+    default void reportCatalogRead() {}
 }

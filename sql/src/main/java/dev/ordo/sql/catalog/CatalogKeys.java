@@ -11,6 +11,9 @@ public final class CatalogKeys {
     private static final byte SCHEMA_CHANGE_PROGRESS = 3;
 
     static final byte[] VERSION = {PREFIX, 0};
+    /** Written by each change that can affect transactions on any table. See {@link CatalogDependencies}. */
+    static final byte[] SHARED_OBJECTS = {PREFIX, 16};
+
     static final byte[] OBJECTS_START = {PREFIX, OBJECT};
     static final byte[] OBJECTS_END = {PREFIX, OBJECT + 1};
 

@@ -331,11 +331,16 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public long resolveObjectOid(SqlType type, String name) {
-        return new ObjectNames(catalog, getExpandedSearchPath()).resolveOid(type, name);
+        long oid = new ObjectNames(catalog, getExpandedSearchPath()).resolveOid(type, name);
+        if (!(catalog.findObject((int) oid) instanceof Sequence)) {
+            reportCatalogRead();
+        }
+        return oid;
     }
 
     @Override
     public @Nullable String findObjectName(SqlType type, long oid) {
+        reportCatalogRead();
         return new ObjectNames(catalog, getExpandedSearchPath()).findName(type, oid);
     }
 
@@ -476,5 +481,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public @Nullable EscrowWrites getEscrowWrites() {
         return context.getEscrowWrites();
+    }
+
+    @Override
+    public void reportCatalogRead() {
+        context.reportCatalogRead();
     }
 }

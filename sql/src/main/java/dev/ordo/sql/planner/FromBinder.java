@@ -123,11 +123,10 @@ final class FromBinder {
             case View view -> bindDerived(expandView(view), name.name(), schemaName, item.alias());
             case SystemRelation system ->
                 bindDerived(
-                        scanVirtual(
-                                name.name(),
-                                system.oid(),
-                                system.columns(),
-                                execution -> system.rowSource().getRows(execution.getCatalog())),
+                        scanVirtual(name.name(), system.oid(), system.columns(), execution -> {
+                            execution.reportCatalogRead();
+                            return system.rowSource().getRows(execution.getCatalog());
+                        }),
                         name.name(),
                         schemaName,
                         item.alias());

@@ -82,6 +82,8 @@ final class ErrorStatements {
                         * (handlers.size() + execution.getTransaction().createSavepoint()));
                 execution.getTransaction().rollbackToSavepoint(savepoint);
                 execution.reloadCatalog();
+                execution.reportCatalogRead(); // The error may be that an object does not exist.
+
                 settingsRestoration.run();
                 activation.releaseRows(heldCount);
                 activation.retainCursors(outerCursors::contains);

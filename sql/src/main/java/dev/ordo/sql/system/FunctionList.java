@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class FunctionList {
     /** The context and arguments of one call. */
     record Call(CatalogContext context, @Nullable Object[] arguments) {
+        Call {
+            context.reportCatalogRead();
+        }
+
         Catalog getCatalog() {
             return context.getCatalog();
         }

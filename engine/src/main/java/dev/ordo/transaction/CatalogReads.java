@@ -1,0 +1,92 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.catalog.CatalogDependencies;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** What a transaction has used of the catalog. With it, a step that cannot be replayed survives unrelated DDL. */
+final class CatalogReads {
+    private static final int MIN_CLUSTER_VERSION = 3;
+
+    private final SiteServices site;
+    private final RecordingTransaction transaction;
+    private final Set<Integer> sequenceOids = new TreeSet<>();
+    private boolean dependsOnAllObjects;
+
+    CatalogReads(SiteServices site, RecordingTransaction transaction) {
+        this.site = site;
+        this.transaction = transaction;
+    }
+
+    void addSequence(int sequenceOid) {
+        sequenceOids.add(sequenceOid);
+    }
+
+    void addAllObjects() {
+        dependsOnAllObjects = true;
+    }
+
+    /** Completes the writes of a transaction that has changed the catalog. */
+    void invalidateDependents() {
+        transaction.setReadMode(ReadMode.BLOCKING);
+        transaction.setWriteForbidden(false);
+        CatalogDependencies.invalidateDependents(
+                transaction.loadCommittedCatalog(),
+                site.catalogStore.load(transaction),
+                transaction.getNetWrites().stream().map(Write::key).toList(),
+                transaction);
+    }
+
+    /** Returns steps, in which those that cannot be replayed read the used objects instead of the catalog's version. */
+    List<Step> narrowSteps(List<Step> steps) {
+        if (dependsOnAllObjects
+                || transaction.hasStructuralWrites()
+                || site.stateMachine.getClusterVersion() < MIN_CLUSTER_VERSION
+                || steps.stream().allMatch(step -> step.invocation() != null)) {
+            return steps;
+        }
+        Set<Integer> storageIds = new HashSet<>();
+        for (Step step : steps) {
+            if (step.invocation() == null) {
+                step.reads().forEach(read -> storageIds.add(TableWatches.getStorageId(read.key())));
+                step.writes().forEach(write -> storageIds.add(TableWatches.getStorageId(write.key())));
+            }
+        }
+        storageIds.remove(-1);
+        List<byte[]> keys = CatalogDependencies.listKeys(transaction.loadCommittedCatalog(), storageIds, sequenceOids);
+        if (keys == null) {
+            return steps;
+        }
+        List<Read> objectReads = new ArrayList<>();
+        for (byte[] key : keys) {
+            boolean isPresent = transaction.getSnapshot().get(key, ReadMode.BLOCKING) != null;
+            objectReads.add(Read.ofKey(isPresent ? Read.Kind.VALUE : Read.Kind.ABSENT, key));
+        }
+        objectReads.sort(Comparator.comparing(Read::key, Arrays::compareUnsigned));
+        List<Step> narrowed = new ArrayList<>();
+        for (Step step : steps) {
+            if (step.invocation() != null) {
+                narrowed.add(step);
+                continue;
+            }
+            List<Read> reads = new ArrayList<>(objectReads);
+            objectReads.clear();
+            step.reads().stream()
+                    .filter(read -> !CatalogKeys.isVersionKey(read.key()))
+                    .forEach(reads::add);
+            narrowed.add(new Step(null, reads, step.writes()));
+        }
+        return narrowed;
+    }
+}

@@ -1,0 +1,68 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.storage.ReadMode;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an autocommit statement again at its origin, after a conflict that replay could not resolve. */
+public final class StatementRetry {
+    /** Few, so that retries cannot multiply the load on a contended row. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    /** An attempt starts only if one as long as the average so far would end within this time of the first. */
+    private static final long MAX_TOTAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Connection connection;
+    private final PreparedSql statement;
+    private final @Nullable Object[] parameters;
+    private final QueryResult heldResult;
+    private final long startNanos;
+    private QueryResult latestResult;
+    private int attemptCount = 1;
+
+    StatementRetry(
+            Connection connection,
+            PreparedSql statement,
+            @Nullable Object[] parameters,
+            QueryResult result,
+            long startNanos) {
+        this.connection = connection;
+        this.statement = statement;
+        this.parameters = parameters;
+        this.heldResult = result;
+        this.latestResult = result;
+        this.startNanos = startNanos;
+    }
+
+    /** Returns the uncommitted successor of aborted, or null if there is none. It may block, and throws the statement's error. */
+    public @Nullable Transaction startAttempt(Transaction aborted) {
+        long elapsedNanos = connection.site.scheduler.getNanoTime() - startNanos;
+        if (aborted.findRetry() == null
+                || attemptCount == MAX_ATTEMPT_COUNT
+                || elapsedNanos + elapsedNanos / attemptCount > MAX_TOTAL_NANOS
+                || !connection.site.lease.isCurrent()) {
+            return null;
+        }
+        attemptCount++;
+        Transaction attempt = connection.beginTransaction(aborted.getOptions());
+        attempt.setInitialWait(elapsedNanos);
+        boolean isUsable = false;
+        try {
+            latestResult = attempt.execute(statement, parameters, ReadMode.BLOCKING);
+            isUsable = latestResult.isBuffered();
+            return isUsable ? attempt : null;
+        } finally {
+            if (!isUsable) {
+                attempt.rollback();
+            }
+        }
+    }
+
+    /** Makes the result of the attempt that has committed the {@link QueryResult#getReplayedResult} of the first. */
+    public void replaceHeldResult() {
+        heldResult.setReplayed(Objects.requireNonNullElse(latestResult.getReplayedResult(), latestResult)
+                .getBuffered());
+    }
+}
