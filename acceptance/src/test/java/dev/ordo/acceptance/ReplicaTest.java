@@ -12,7 +12,7 @@ import java.sql.Connection;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** Replicas as processes, through JDBC. {@link FaultToleranceTest} checks their histories. */
+/** Replicas as processes, through JDBC. {@code ordo fault-test --replicas} checks their histories. */
 class ReplicaTest {
     private static final int REPLICA_ID = 64;
     private static final int CHAINED_ID = 65;

@@ -79,6 +79,12 @@ public final class Engine implements AutoCloseable {
         StateMachine.refoundState(store, configuration);
     }
 
+    /** Returns a state machine for store that decides as an engine with extraFunctions does, without a cluster. */
+    public static StateMachine createOfflineStateMachine(Store store, List<SiteFunction> extraFunctions) {
+        SqlEngine sqlEngine = new SqlEngine(new SiteFunctions(extraFunctions).getSiteObjects());
+        return new StateMachine(store, sqlEngine, sqlEngine.getCatalogStore(), false);
+    }
+
     /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
     public static @Nullable OrderState readOrderState(StoreReader state) {
         return StateMachine.readOrderState(state);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.VirtualCluster.VirtualSite;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -117,6 +119,23 @@ class ReplicaGuaranteesTest {
         replica.setCutOff(true);
         cluster.runFor(RUN_END_DELAY.multipliedBy(3));
         assertThat(atSite.run(READ)).containsExactly("0");
+    }
+
+    @Test
+    void hundredReplicasAddOnlyTheirLeasesToTheOrder() {
+        List<VirtualSite> replicas = new ArrayList<>();
+        for (int id = ReplicaTable.MIN_REPLICA_ID; replicas.size() < 99; id++) {
+            cluster.getSite(1)
+                    .submit(MessageCodec.encodeBatch(
+                            0, MessageCodec.encodeMessage(new Message.SetReplicaMembership(id, true))));
+            replicas.add(cluster.startReplica(id));
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+        long startBytes = cluster.getOrderedByteCount();
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getOrderedByteCount() - startBytes).isLessThan(40_000);
+        assertThat(replicas).allMatch(site -> site.engine.isCurrent() && site.sentPeerMessageCount == 0);
     }
 
     @ParameterizedTest

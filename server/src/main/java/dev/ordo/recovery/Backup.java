@@ -35,7 +35,7 @@ public final class Backup {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Writes a store into a directory that does not exist yet. */
-    interface StoreCreator {
+    public interface StoreCreator {
         void createStore(Path storeDirectory) throws IOException;
     }
 
@@ -57,7 +57,7 @@ public final class Backup {
     }
 
     /** Creates a backup in the new {@code directory}, and verifies it on {@code threadCount} threads. Leaves nothing behind if that fails. */
-    static Backup create(Path directory, int threadCount, StoreCreator creator) throws IOException {
+    public static Backup create(Path directory, int threadCount, StoreCreator creator) throws IOException {
         PrivateFiles.createDirectories(directory.toAbsolutePath().resolveSibling("."));
         try {
             Files.createDirectory(directory);
@@ -149,7 +149,7 @@ public final class Backup {
      * @param useHardLinks whether to share the immutable table files instead of copying them, which requires one file
      *     system
      */
-    void copyStore(Path storeDirectory, boolean useHardLinks) throws IOException {
+    public void copyStore(Path storeDirectory, boolean useHardLinks) throws IOException {
         Files.createDirectory(storeDirectory);
         for (CheckpointFile file : manifest.files()) {
             Path target = storeDirectory.resolve(file.name());

@@ -161,6 +161,10 @@ final class MembershipAdministration {
     private static SiteAddress parseAddress(Configuration current, int siteId, String addressText) {
         try {
             SiteAddress address = SiteAddress.parse(siteId, addressText);
+            if (address.isReplica()) {
+                throw new ConfigurationException(
+                        "site id %d is not between 1 and %d".formatted(siteId, Configuration.MAX_SITE_ID));
+            }
             for (Configuration.Site site : current.sites()) {
                 SiteAddress other = SiteAddress.parse(site.id(), site.descriptor());
                 List<Integer> sharedPorts = new ArrayList<>(listPorts(other));

@@ -41,6 +41,10 @@ public final class AppliedLog {
         return new AppliedLog(lastSeqno, (_, _, _) -> List.of(), maxBytes, true);
     }
 
+    public long getLastSeqno() {
+        return lastSeqno;
+    }
+
     /** Appends published entries. Apply thread only. */
     public void appendEntries(List<Entry> entries) {
         if (isCaching) {
@@ -56,8 +60,7 @@ public final class AppliedLog {
     }
 
     /** Returns the next entries from firstSeqno on: none if it is not published yet, and null if it is not retained. */
-    @Nullable
-    List<Entry> readEntries(long firstSeqno) {
+    public @Nullable List<Entry> readEntries(long firstSeqno) {
         long endSeqno = lastSeqno;
         if (firstSeqno > endSeqno) {
             isCaching = true;

@@ -2,6 +2,7 @@ package dev.ordo.server;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.archive.Archiver;
 import dev.ordo.broadcast.Broadcast;
 import dev.ordo.broadcast.BroadcastSettings;
 import dev.ordo.broadcast.BroadcastStatus;
@@ -139,6 +140,15 @@ final class Site implements Node, SiteMonitor.Source {
                 store.getPublishedSeqno(),
                 EntrySkip.withholdVotedEntries(
                         directory.getPath(), configuration.get(Setting.SKIP_SEQNO), logStore::readAvailableEntries));
+        configuration
+                .get(Setting.ARCHIVE_DIRECTORY)
+                .ifPresent(archive -> closer.register(new Archiver(
+                        configuration.getFile().resolveSibling(archive),
+                        configuration.getClusterId(),
+                        configuration.getSiteId(),
+                        appliedLog,
+                        metrics::setArchivedSeqno,
+                        threads.createFactory("archive"))));
         Feed feed = new Feed(
                 engine,
                 store,

@@ -1,6 +1,7 @@
 package dev.ordo.cli.cluster;
 
 import com.google.common.base.Splitter;
+import dev.ordo.cli.recovery.ArchiveOptions;
 import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
@@ -60,6 +61,9 @@ public final class ClusterCommand {
         @Nullable
         Path backupDirectory;
 
+        @Mixin
+        ArchiveOptions archive = new ArchiveOptions();
+
         ClusterLayout createLayout() throws IOException {
             DelayMatrix matrix = readMatrix(Objects.requireNonNullElse(siteCount, ClusterLayout.DEFAULT_SITE_COUNT));
             return ClusterLayout.of(Objects.requireNonNullElse(basePort, ClusterLayout.DEFAULT_BASE_PORT), matrix);
@@ -71,8 +75,15 @@ public final class ClusterCommand {
             }
             String password =
                     Objects.requireNonNullElseGet(System.getenv("ORDO_PASSWORD"), PrivateFiles::generatePassword);
-            Backup backup = backupDirectory == null ? null : Backup.openVerified(backupDirectory);
-            return LocalCluster.create(directory, layout, password, settings, backup);
+            if (backupDirectory != null) {
+                return archive.restoreBackup(
+                        Backup.openVerified(backupDirectory),
+                        backup -> LocalCluster.create(directory, layout, password, settings, backup));
+            }
+            if (archive.isPresent()) {
+                throw new IllegalArgumentException("point-in-time recovery needs a backup in --restore");
+            }
+            return LocalCluster.create(directory, layout, password, settings);
         }
 
         /** A resumed cluster accepts the options that created it, and no others. */
@@ -85,7 +96,7 @@ public final class ClusterCommand {
                         "--sites, --base-port or --wan differs from the existing cluster (%d sites, base port %d); omit it, or choose another --data-dir"
                                 .formatted(layout.countSites(), layout.basePort()));
             }
-            if (backupDirectory != null) {
+            if (backupDirectory != null || archive.isPresent()) {
                 throw new IllegalArgumentException("--restore applies to a new cluster; choose another --data-dir");
             }
             if (!settings.isEmpty()) {

@@ -183,6 +183,7 @@ public final class LocalCluster {
             SiteConfiguration upstream = SiteConfiguration.load(getConfigurationFile(upstreamId));
             Map<String, String> settings = new HashMap<>(upstream.getExplicitSettings());
             settings.remove(Setting.PEER_PROXY.key());
+            settings.remove(Setting.ARCHIVE_DIRECTORY.key());
             settings.put(Setting.REPLICA_UPSTREAM.key(), String.valueOf(upstreamId));
             ClusterInitializer.initializeJoiningSite(
                     describeSite(replicaId), upstream, directory.resolve("authority"), settings);

@@ -33,6 +33,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     NewClusterOptions options;
 
+    @Mixin
+    ArchiveOptions archive;
+
     @Option(
             names = "--hard-links",
             description = "Shares the backup's immutable files instead of copying them; needs one file system.")
@@ -42,10 +45,16 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<ClusterInitializer.Site> sites = options.readSites();
         Backup backup = Backup.openVerified(backupDirectory);
-        ClusterInitializer.initializeCluster(
-                sites, options.getAuthorityDirectory(), options.getSettings(), backup.createFounder(usesHardLinks));
+        long seqno = archive.restoreBackup(backup, state -> {
+            ClusterInitializer.initializeCluster(
+                    sites, options.getAuthorityDirectory(), options.getSettings(), state.createFounder(usesHardLinks));
+            return state.getSummary().seqno();
+        });
         PrintWriter output = specification.commandLine().getOut();
         output.println("Restored " + backup.getSummary().format());
+        if (archive.isPresent()) {
+            output.println("Applied and verified the archive through seqno " + seqno);
+        }
         options.printNextSteps(sites, output);
         return 0;
     }

@@ -105,6 +105,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             text -> parseSize(text, 1L << 20));
     public static final Setting<String> BACKUP_DIRECTORY = define(
             "backup.directory", "backups", "Receives backups. A relative path starts at this file.", text -> text);
+    public static final Setting<Optional<String>> ARCHIVE_DIRECTORY = define(
+            "archive.directory",
+            "none",
+            "Receives every entry that this site applies, for point-in-time recovery. A relative path starts at this file.",
+            text -> text.equals("none") ? Optional.empty() : Optional.of(text));
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "shutdown.drain_timeout",
             "10s",

@@ -70,6 +70,9 @@ public final class SiteConfiguration {
                 .findAny()
                 .orElseThrow(() -> new ConfigurationException(
                         "site.id is %d, but the key 'site.%d' is missing".formatted(siteId, siteId)));
+        if (localSite.isReplica() && get(Setting.ARCHIVE_DIRECTORY).isPresent()) {
+            throw new ConfigurationException("archive.directory applies to sites, but this is a replica");
+        }
         int upstreamId = get(Setting.REPLICA_UPSTREAM);
         if (localSite.isReplica()
                 && (upstreamId >= siteId || findAddress(upstreamId).isEmpty())) {

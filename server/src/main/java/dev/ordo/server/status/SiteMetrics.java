@@ -36,6 +36,7 @@ public final class SiteMetrics {
             .withoutExemplars()
             .register(registry);
     private volatile @Nullable SiteMeasurements sample;
+    private volatile @Nullable Long archivedSeqno;
 
     public SiteMetrics(Supplier<SiteStatus> status) {
         this.status = status;
@@ -57,6 +58,10 @@ public final class SiteMetrics {
 
     public void recordCommit(long durationNanos) {
         commitDuration.observe((double) durationNanos / NANOS_PER_SECOND);
+    }
+
+    public void setArchivedSeqno(long seqno) {
+        archivedSeqno = seqno;
     }
 
     public void recordLogSync(long durationNanos) {
@@ -186,6 +191,7 @@ public final class SiteMetrics {
     }
 
     private void registerResourceMetrics() {
+        addGauge("ordo_archived_seqno", "The last entry that is durable in archive.directory", _ -> archivedSeqno);
         addGauge("ordo_log_bytes", "The retained log", SiteMeasurements::logBytes);
         addGauge(
                 "ordo_store_disk_bytes",

@@ -1,0 +1,98 @@
+package dev.ordo.archive;
+
+import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.Recovery;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.ReplicaTable;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StoreOptions;
+import dev.ordo.transaction.Engine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/** Applies archived entries to a copy of a backup, and checks the result against the state digests in the sites' leases. */
+public final class PointInTimeRecovery {
+    private static final long CACHE_BYTES = 256 << 20;
+    private static final int REMEMBERED_DIGEST_COUNT = 4096;
+
+    private final ArchiveReader archive;
+    private final LinkedHashMap<Long, Long> digestsBySeqno = new LinkedHashMap<>();
+    private long verifiedSeqno;
+
+    private PointInTimeRecovery(ArchiveReader archive) {
+        this.archive = archive;
+    }
+
+    /** Creates a backup of the state at target in the new outputDirectory, on the file system of base.
+     * Leaves nothing behind if that fails. */
+    public static Backup recoverBackup(
+            Backup base, List<Path> archiveDirectories, RecoveryTarget target, Path outputDirectory)
+            throws IOException {
+        if (target.precedesBackup(base.getSummary())) {
+            throw new IOException("the target precedes %s; use an earlier backup"
+                    .formatted(base.getSummary().format()));
+        }
+        try (ArchiveReader archive =
+                new ArchiveReader(archiveDirectories, base.getSummary().seqno() + 1)) {
+            return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), storeDirectory -> {
+                base.copyStore(storeDirectory, true);
+                PointInTimeRecovery recovery = new PointInTimeRecovery(archive);
+                recovery.applyThroughTarget(storeDirectory, target);
+                recovery.verifyStore(storeDirectory);
+            });
+        }
+    }
+
+    private void applyThroughTarget(Path storeDirectory, RecoveryTarget target) throws IOException {
+        try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
+            StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
+            for (DecodedEntry entry = readEntry(store.getPublishedSeqno() + 1);
+                    !target.excludesEntry(entry);
+                    entry = readEntry(entry.getSeqno() + 1)) {
+                applyEntry(machine, entry);
+                machine.publish();
+                store.advanceDurableLogSeqno(entry.getSeqno());
+            }
+        }
+    }
+
+    /** Applies further entries, which are never published, until a digest that covers the stored state is confirmed. */
+    private void verifyStore(Path storeDirectory) throws IOException {
+        try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
+            StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
+            for (long seqno = store.getPublishedSeqno() + 1; verifiedSeqno < store.getPublishedSeqno(); seqno++) {
+                applyEntry(machine, readEntry(seqno));
+            }
+        }
+    }
+
+    private DecodedEntry readEntry(long seqno) throws IOException {
+        return new DecodedEntry(archive.readEntry(seqno));
+    }
+
+    private void applyEntry(StateMachine machine, DecodedEntry entry) throws IOException {
+        try {
+            machine.apply(entry);
+        } catch (AssertionError error) {
+            throw new IOException("the archive does not continue this backup: " + error.getMessage(), error);
+        }
+        for (Message message : entry.getMessages()) {
+            if (message instanceof Message.Lease lease && !ReplicaTable.isReplicaId(entry.getOriginId())) {
+                digestsBySeqno.put(entry.getSeqno(), entry.getStateDigest());
+                if (Objects.equals(digestsBySeqno.get(lease.digestSeqno()), lease.digest())) {
+                    verifiedSeqno = Math.max(verifiedSeqno, lease.digestSeqno());
+                }
+                if (digestsBySeqno.size() > REMEMBERED_DIGEST_COUNT
+                        && digestsBySeqno.pollFirstEntry().getKey() > verifiedSeqno) {
+                    throw new IOException(
+                            "the recovered state differs from every site's before seqno=" + entry.getSeqno());
+                }
+            }
+        }
+    }
+}
