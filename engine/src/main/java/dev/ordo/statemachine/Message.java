@@ -12,6 +12,7 @@ public sealed interface Message {
      * @param requestKey the result of {@link RequestTable#createRequestKey}, or null
      * @param chunkGroupId with chunkCount, the {@link Chunk} messages that hold its reads and writes instead of steps
      * @param chunkCount 0 unless the transaction is large
+     * @param indexBuilds the new indexes that are completed at its position, instead of certifying their scans
      */
     record Commit(
             long snapshotSeqno,
@@ -20,8 +21,20 @@ public sealed interface Message {
             List<Step> steps,
             long chunkGroupId,
             int chunkCount,
-            CommitGuards guards)
+            CommitGuards guards,
+            List<IndexBuild> indexBuilds)
             implements Message {
+        public Commit(
+                long snapshotSeqno,
+                long timestamp,
+                byte @Nullable [] requestKey,
+                List<Step> steps,
+                long chunkGroupId,
+                int chunkCount,
+                CommitGuards guards) {
+            this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, guards, List.of());
+        }
+
         public Commit(
                 long snapshotSeqno,
                 long timestamp,

@@ -5,6 +5,7 @@ import dev.ordo.sql.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
@@ -45,6 +46,7 @@ public final class MessageCodec {
 
     private static final int HAS_REQUEST_KEY = 1;
     private static final int HAS_GUARDS = 2;
+    private static final int HAS_INDEX_BUILDS = 4;
 
     private static final int DECLARE_HEAP = 50;
     private static final int FINALIZE_UPGRADE = 51;
@@ -217,13 +219,18 @@ public final class MessageCodec {
     private static ByteWriter encodeCommit(Message.Commit commit, ByteWriter out) {
         out.writeVarLong(commit.snapshotSeqno()).writeSignedVarLong(commit.timestamp());
         byte[] requestKey = commit.requestKey();
-        out.writeByte(
-                (requestKey != null ? HAS_REQUEST_KEY : 0) | (commit.guards().isEmpty() ? 0 : HAS_GUARDS));
+        out.writeByte((requestKey != null ? HAS_REQUEST_KEY : 0)
+                | (commit.guards().isEmpty() ? 0 : HAS_GUARDS)
+                | (commit.indexBuilds().isEmpty() ? 0 : HAS_INDEX_BUILDS));
         if (requestKey != null) {
             out.writeSizedBytes(requestKey);
         }
         if (!commit.guards().isEmpty()) {
             commit.guards().encode(out);
+        }
+        if (!commit.indexBuilds().isEmpty()) {
+            out.writeVarInt(commit.indexBuilds().size());
+            commit.indexBuilds().forEach(build -> build.encode(out));
         }
         out.writeVarInt(commit.chunkCount());
         if (commit.chunkCount() > 0) {
@@ -242,6 +249,11 @@ public final class MessageCodec {
         int flags = in.readByte();
         byte[] requestKey = (flags & HAS_REQUEST_KEY) != 0 ? in.readSizedBytes() : null;
         CommitGuards guards = (flags & HAS_GUARDS) != 0 ? CommitGuards.decode(in) : CommitGuards.NONE;
+        List<IndexBuild> indexBuilds = (flags & HAS_INDEX_BUILDS) == 0
+                ? List.of()
+                : Stream.generate(() -> IndexBuild.decode(in))
+                        .limit(in.readVarInt())
+                        .toList();
         int chunkCount = in.readVarInt();
         long chunkGroupId = chunkCount > 0 ? in.readLong() : 0;
         Step[] steps = new Step[in.readVarInt()];
@@ -249,6 +261,13 @@ public final class MessageCodec {
             steps[i] = Step.decode(in);
         }
         return new Message.Commit(
-                snapshotSeqno, timestamp, requestKey, Arrays.asList(steps), chunkGroupId, chunkCount, guards);
+                snapshotSeqno,
+                timestamp,
+                requestKey,
+                Arrays.asList(steps),
+                chunkGroupId,
+                chunkCount,
+                guards,
+                indexBuilds);
     }
 }

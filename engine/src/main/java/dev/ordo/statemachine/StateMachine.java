@@ -58,7 +58,8 @@ public final class StateMachine {
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
         this.locks = new AdvisoryLockTable(writer);
         this.watches = new TableWatches(writer);
-        this.transactions = new TransactionProcessor(writer, record, locks, watches, replayer, isOracleEnabled);
+        this.transactions =
+                new TransactionProcessor(writer, record, locks, watches, catalogStore, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;

@@ -161,9 +161,14 @@ public final class TableWatches {
     }
 
     private void deleteLog(int storageId, long lastSeqno) {
-        writer.deleteRange(
-                beginLogKey(storageId, 0).toByteArray(),
-                beginLogKey(storageId, lastSeqno + 1).toByteArray());
+        byte[] start = beginLogKey(storageId, 0).toByteArray();
+        byte[] end = beginLogKey(storageId, lastSeqno + 1).toByteArray();
+        try (Cursor rows = writer.scan(start, end, false, ReadMode.BLOCKING)) {
+            if (!rows.next()) {
+                return; // Each range deletion slows reads slightly.
+            }
+        }
+        writer.deleteRange(start, end);
     }
 
     private static @Nullable Watch readWatch(StoreReader state, int storageId, ReadMode mode) {

@@ -1,9 +1,11 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.StoreWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a delivered transaction and applies its writes: certify, else replay, else abort. */
@@ -12,22 +14,28 @@ final class TransactionProcessor {
     private final ClusterRecord record;
     private final AdvisoryLockTable locks;
     private final TableWatches watches;
+    private final CatalogStore catalogStore;
     private final Certifier certifier;
     private final Replayer replayer;
     private final boolean isOracleEnabled;
     private EntryBudget budget = new EntryBudget(1);
+
+    /** Null unless the current transaction builds indexes. */
+    private @Nullable IndexCatchUp indexCatchUp;
 
     TransactionProcessor(
             StoreWriter writer,
             ClusterRecord record,
             AdvisoryLockTable locks,
             TableWatches watches,
+            CatalogStore catalogStore,
             Replayer replayer,
             boolean isOracleEnabled) {
         this.writer = writer;
         this.record = record;
         this.locks = locks;
         this.watches = watches;
+        this.catalogStore = catalogStore;
         this.certifier = new Certifier(writer);
         this.replayer = replayer;
         this.isOracleEnabled = isOracleEnabled;
@@ -44,9 +52,13 @@ final class TransactionProcessor {
         if (refusal == null) {
             refusal = locks.findRefusal(commit.guards().lockTickets());
         }
+        indexCatchUp = commit.indexBuilds().isEmpty() ? null : new IndexCatchUp();
+        Outcome indexFailure = indexCatchUp == null ? null : indexCatchUp.computeEntries(commit, writer, catalogStore);
         Outcome outcome;
         if (refusal != null) {
             outcome = new Outcome.Failed(refusal);
+        } else if (indexFailure != null) {
+            outcome = indexFailure;
         } else if (commit.chunkCount() > 0) {
             outcome = processChunks(originSiteId, commit);
         } else {
@@ -58,6 +70,11 @@ final class TransactionProcessor {
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted) {
             RequestTable.recordCommit(writer, record, commit);
+            if (indexCatchUp != null) {
+                List<Write> entries = indexCatchUp.getCurrentEntries();
+                indexCatchUp = null;
+                applyComputedWrites(entries);
+            }
         }
         record.digest = Hashes.chain(record.digest, isCommitted ? 1 : 0);
         return outcome;
@@ -95,14 +112,18 @@ final class TransactionProcessor {
 
     private Outcome replay(Message.Commit commit, @Nullable Read[] changedReads) {
         Replayer.Result result = replayer.decide(commit, changedReads, writer, budget);
-        // The digest covers a certified write set through the payload. A replayed one is computed here.
-        for (Write write : result.writes()) {
+        applyComputedWrites(result.writes());
+        return result.outcome();
+    }
+
+    /** Adds writes to the digest too, which covers a certified write set through the payload. */
+    private void applyComputedWrites(List<Write> writes) {
+        for (Write write : writes) {
             byte[] value = write.value();
             record.digest = Hashes.chain(record.digest, Hashes.hashBytes(write.key()));
             record.digest = Hashes.chain(record.digest, value == null ? -1 : Hashes.hashBytes(value));
         }
-        applyWrites(result.writes());
-        return result.outcome();
+        applyWrites(writes);
     }
 
     private Outcome processChunks(int originSiteId, Message.Commit commit) {
@@ -129,7 +150,12 @@ final class TransactionProcessor {
         return new Outcome.Conflict(changedRead.key(), Outcome.Conflict.NOT_REPLAYABLE);
     }
 
-    private void applyWrites(List<Write> writes) {
+    private void applyWrites(List<Write> sentWrites) {
+        List<Write> writes = indexCatchUp == null
+                ? sentWrites
+                : sentWrites.stream()
+                        .filter(Predicate.not(indexCatchUp::isOutdated))
+                        .toList();
         watches.recordWrites(writes);
         for (int i = 0; i < writes.size(); i++) {
             writes.get(i).applyTo(writer);

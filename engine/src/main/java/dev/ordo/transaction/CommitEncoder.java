@@ -85,6 +85,7 @@ final class CommitEncoder {
     static Step createPlainStep(RecordingTransaction transaction) {
         List<Read> reads = new ArrayList<>(transaction.getReads());
         reads.removeIf(read -> read.kind() == Read.Kind.OWN_WRITE || read.kind() == Read.Kind.OWN_PRESENT);
+        transaction.memberScans.removeExemptScans(reads);
         reads.sort(READ_ORDER);
         return new Step(null, dropRepeatedReads(reads), transaction.getNetWrites());
     }

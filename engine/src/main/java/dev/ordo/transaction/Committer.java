@@ -9,6 +9,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.Step;
@@ -48,6 +49,8 @@ final class Committer {
         if (transaction.hasStructuralWrites()) {
             transaction.catalogReads.invalidateDependents();
         }
+        List<IndexBuild> indexBuilds =
+                transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
         List<Step> steps = List.of();
         List<byte[]> chunks = List.of();
         if (transaction.isLarge()) {
@@ -71,7 +74,8 @@ final class Committer {
                 steps,
                 chunkGroupId,
                 chunks.size(),
-                guards);
+                guards,
+                indexBuilds);
         PendingCommit pending = new PendingCommit(transaction, connection, gate, message, chunks);
         if (pending.hasPendingWrites) {
             Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);

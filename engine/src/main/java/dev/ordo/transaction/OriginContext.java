@@ -539,4 +539,11 @@ final class OriginContext implements ExecutionContext {
             recording.catalogReads.addAllObjects();
         }
     }
+
+    @Override
+    public void reportMemberScan(int tableOid, int memberOid) {
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.memberScans.addLastRead(tableOid, memberOid);
+        }
+    }
 }

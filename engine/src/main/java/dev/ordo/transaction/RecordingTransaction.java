@@ -56,6 +56,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     final EscrowReads escrowReads;
     final CatalogReads catalogReads;
+    final MemberScans memberScans;
     final ConflictReport conflictReport = new ConflictReport(this);
 
     private final SiteServices site;
@@ -97,6 +98,7 @@ final class RecordingTransaction extends BufferedTransaction {
         this.site = site;
         this.escrowReads = new EscrowReads(this);
         this.catalogReads = new CatalogReads(site, this);
+        this.memberScans = new MemberScans(site, this);
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();
         this.isRecording = !isReadOnly;
@@ -298,6 +300,7 @@ final class RecordingTransaction extends BufferedTransaction {
         rollbackToSavepoint(stepCount == 0 ? 0 : steps.get(stepCount - 1).writeEnd());
         steps.subList(stepCount, steps.size()).clear();
         escrowReads.rollbackToStep(stepCount);
+        memberScans.clear();
         receivedStepCount = Math.min(receivedStepCount, stepCount);
         endStep(null, "it was rolled back to a savepoint");
     }

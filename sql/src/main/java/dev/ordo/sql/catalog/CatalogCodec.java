@@ -26,7 +26,7 @@ import java.util.Set;
  * type is stored as {@code [oid, modifier]} and an expression as its text. Component names are thus
  * part of the format that {@link CatalogVersion} numbers.
  */
-final class CatalogCodec {
+public final class CatalogCodec {
     /** Indexed by the kind byte. */
     private static final List<Class<? extends CatalogObject>> KINDS = List.of(
             EnumDefinition.class,
@@ -52,7 +52,7 @@ final class CatalogCodec {
 
     private CatalogCodec() {}
 
-    static byte[] encode(CatalogObject object) {
+    public static byte[] encode(CatalogObject object) {
         try {
             return Bytes.concat(new byte[] {(byte) KINDS.indexOf(object.getClass())}, MAPPER.writeValueAsBytes(object));
         } catch (IOException e) {
@@ -81,7 +81,7 @@ final class CatalogCodec {
     }
 
     /** Decodes {@code value}, whose types are in {@code catalog}. */
-    static CatalogObject decode(byte[] value, Catalog catalog) {
+    public static CatalogObject decode(byte[] value, Catalog catalog) {
         try {
             return MAPPER.readerFor(KINDS.get(value[0]))
                     .withAttribute(Catalog.class, catalog)

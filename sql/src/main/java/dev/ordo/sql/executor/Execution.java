@@ -487,4 +487,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public void reportCatalogRead() {
         context.reportCatalogRead();
     }
+
+    @Override
+    public void reportMemberScan(int tableOid, int memberOid) {
+        context.reportMemberScan(tableOid, memberOid);
+    }
 }

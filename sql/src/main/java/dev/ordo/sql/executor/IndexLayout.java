@@ -62,7 +62,11 @@ public final class IndexLayout {
         if (predicate != null && !predicate.isTrue(rowFrame)) {
             return null;
         }
-        @Nullable Object[] values = rowFrame.evaluateAll(keyExpressions);
+        return encodeEntry(rowFrame.evaluateAll(keyExpressions), rowKey);
+    }
+
+    /** Returns the entry with the given key values. */
+    Entry encodeEntry(@Nullable Object[] values, byte[] rowKey) {
         ByteWriter key = encodeValues(prefix, index, values);
         int locatorStart = tableLayout.getPrefix().length;
         int locatorLength = rowKey.length - locatorStart;

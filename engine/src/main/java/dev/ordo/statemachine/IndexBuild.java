@@ -1,0 +1,26 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The indexes that a transaction has built on its snapshot of one table. {@link IndexCatchUp} completes them.
+ *
+ * @param table the encoded argument of {@link dev.ordo.sql.executor.ColumnIndexes}
+ * @param changedKeys the rows that differ between the snapshot and the state at validatedSeqno
+ */
+public record IndexBuild(byte[] table, long validatedSeqno, List<byte[]> changedKeys) {
+    void encode(ByteWriter out) {
+        out.writeSizedBytes(table).writeVarLong(validatedSeqno).writeVarInt(changedKeys.size());
+        changedKeys.forEach(out::writeSizedBytes);
+    }
+
+    static IndexBuild decode(ByteReader in) {
+        return new IndexBuild(
+                in.readSizedBytes(),
+                in.readVarLong(),
+                Stream.generate(in::readSizedBytes).limit(in.readVarInt()).toList());
+    }
+}

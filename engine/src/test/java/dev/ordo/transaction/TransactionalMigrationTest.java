@@ -1,0 +1,82 @@
+package dev.ordo.transaction;
+
+import static dev.ordo.transaction.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A migration in one transaction, on a table that another site writes meanwhile. */
+class TransactionalMigrationTest {
+    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final TestClient migrator = cluster.connect(1);
+    private final TestClient seller = cluster.connect(2);
+
+    private void createTables(int rowCount) {
+        migrator.run("CREATE TABLE vouchers (id int PRIMARY KEY)");
+        migrator.run("CREATE TABLE orders (id int PRIMARY KEY, code int, note text)");
+        migrator.run("INSERT INTO vouchers SELECT generate_series(1, 10)");
+        migrator.run("INSERT INTO orders SELECT i, i FROM generate_series(1, $1::int) i", rowCount);
+        cluster.settle();
+        seller.run("SELECT 1");
+        cluster.getSite(1).submitDelayNanos = Duration.ofMillis(300).toNanos();
+    }
+
+    private void changeOrders(int firstId) {
+        seller.execute("DELETE FROM orders WHERE id = $1", firstId);
+        seller.execute("UPDATE orders SET code = -code WHERE id = $1", firstId + 1);
+        seller.run("INSERT INTO orders VALUES ($1, $1)", -firstId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 12_000})
+    void indexesTheRowsThatChangeBeforeAndDuringItsCommit(int rowCount) {
+        createTables(rowCount);
+        migrator.execute("ALTER TABLE orders ADD voucher_id int REFERENCES vouchers, ADD rank int DEFAULT 7");
+        migrator.execute("CREATE INDEX ON orders (rank, code)");
+        changeOrders(1);
+        CompletableFuture<Long> commit = migrator.startCommit();
+        changeOrders(3);
+        assertThat(commit).isNotDone();
+        cluster.await(commit);
+        cluster.settle();
+
+        String query = "SELECT code FROM orders WHERE rank = 7 AND code < 7 ORDER BY code";
+        assertThat(seller.run("EXPLAIN " + query)).anyMatch(line -> line.contains("orders_rank_code_idx"));
+        assertThat(seller.run(query)).containsExactly("-4", "-3", "-2", "-1", "5", "6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE UNIQUE INDEX ON orders (code)",
+                "CREATE INDEX ON orders (abs(code))",
+                "ALTER TABLE orders ADD FOREIGN KEY (code) REFERENCES vouchers",
+                "ALTER TABLE orders ADD voucher_id int DEFAULT 1 REFERENCES vouchers",
+                "ALTER TABLE orders ADD CHECK (code > 0)",
+                "ALTER TABLE orders ALTER code SET NOT NULL",
+                "SELECT count(note) FROM orders",
+                "UPDATE orders SET code = 0 WHERE id = 9"
+            })
+    void conflictsIfItsOutcomeCouldDependOnTheChangedRows(String statement) {
+        createTables(10);
+        migrator.execute("CREATE INDEX ON orders (code)");
+        migrator.execute(statement);
+        changeOrders(3);
+
+        assertThat(catchError(migrator::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void failsIfAConcurrentRowIsTooLongForTheIndex() {
+        createTables(10);
+        migrator.execute("CREATE INDEX notes ON orders (note)");
+        seller.run("UPDATE orders SET note = repeat('x', 9000) WHERE id = 5");
+
+        assertThat(catchError(migrator::commit).code()).isEqualTo("54000");
+        assertThat(migrator.run("SELECT to_regclass('notes')")).containsExactly("null");
+    }
+}
