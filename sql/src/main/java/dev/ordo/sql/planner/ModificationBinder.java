@@ -226,7 +226,7 @@ final class ModificationBinder {
     private Scalar bindValue(
             ExpressionBinder expressions, Expression value, Column column, DmlStatement.Overriding overriding) {
         if (value instanceof Expression.Default && isOverridden(column, overriding)) {
-            binder.denyReplay("DEFAULT with OVERRIDING USER VALUE");
+            binder.denyReplayBefore(3, "DEFAULT with OVERRIDING USER VALUE");
             return new Scalar.Constant(column.type(), null);
         }
         return value instanceof Expression.Default

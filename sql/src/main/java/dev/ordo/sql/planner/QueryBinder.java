@@ -89,7 +89,7 @@ final class QueryBinder {
                 .toList();
         checkRowLengths(rows);
         if (values.rows().stream().flatMap(List::stream).anyMatch(ExpressionBinder::isExpanded)) {
-            binder.denyReplay("a star in VALUES");
+            binder.denyReplayBefore(3, "a star in VALUES");
         }
         for (int i = 0; i < rows.getFirst().size(); i++) {
             int columnIndex = i;

@@ -116,7 +116,7 @@ final class ResultClauses {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!lateSetCalls.isEmpty()) {
-            binder.denyReplay("a set-returning function with DISTINCT ON");
+            
             source = SelectBlock.expandSets(binder, source, lateSetCalls, binder.allocateSlots(1));
         }
         if (!claimedKeySlots.isEmpty()) {
