@@ -85,9 +85,7 @@ final class JoinPlanner {
                         local.stream().map(Construct::createAnd).toList()));
             }
         }
-        if (!restrictions.isEmpty()) {
-            binder.denyReplayBefore(3, "an OR that restricts the tables of a join");
-        }
+
         return restrictions;
     }
 

@@ -116,7 +116,7 @@ final class ResultClauses {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!lateSetCalls.isEmpty()) {
-            
+
             source = SelectBlock.expandSets(binder, source, lateSetCalls, binder.allocateSlots(1));
         }
         if (!claimedKeySlots.isEmpty()) {
