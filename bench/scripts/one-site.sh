@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Measures one server on loopback, from a checkout's root. Needs psql and pgbench.
-#   one-site.sh rail PORT CACHE BACKUP   a ninth of the rail peak, alone and beside 40 reports; see import-rail-data.sh
-#   one-site.sh keys PORT CACHE          the server's CPU time for a read, by key type, row size and distribution
-#   one-site.sh keys-postgres PORT CACHE the same on PostgreSQL, with initdb and postgres on the PATH; not as root
+#   one-site.sh rail PORT CACHE BACKUP JOB  a ninth of the rail peak on a backup from import-rail-data.sh, alone and
+#                                           beside a job: reports, purge, index or verify-backup
+#   one-site.sh keys PORT CACHE             the server's CPU time for a read, by key type, row size and distribution
+#   one-site.sh keys-postgres PORT CACHE    the same on PostgreSQL, with initdb and postgres on the PATH; not as root
 set -euo pipefail
 scenario=${1:?scenario} port=${2:?port} cache=${3:?cache size}
 export PGHOST=127.0.0.1 PGPORT=$port PGUSER=ordo PGDATABASE=ordo PGPASSWORD=${ORDO_PASSWORD:?}
+url="jdbc:postgresql://$PGHOST:$port/ordo?sslmode=disable"
 directory=$(mktemp -d)
 trap 'kill "${server_pid:-}"; wait; rm -rf "$directory"' EXIT
 
@@ -28,7 +30,7 @@ start_ordo() {
 read_cpu_micros() { awk '{ printf "%.0f", ($14 + $15 + $16 + $17) * 10000 }' "/proc/$server_pid/stat"; }
 
 run_rail() {
-  ./ordo bench run --url "jdbc:postgresql://$PGHOST:$port/ordo?sslmode=disable" --results "$directory/results" \
+  ./ordo bench run --url "$url" --results "$directory/results" \
     --rate 2222 --read-rate 22222 --warm-up "$2" --duration 15 >"$directory/run" 2>&1 &
   sleep $(($2 + 4))
   local start_micros centicores
@@ -71,15 +73,30 @@ run_key_shapes() {
   done
 }
 
+run_job() {
+  local end_seconds=$((SECONDS + 20)) count=0
+  while ((SECONDS < end_seconds)); do
+    count=$((count + 1))
+    case $1 in
+      reports)
+        echo 'SELECT trip_id % 100, count(*), max(details) FROM bookings WHERE booking_id < 100000 GROUP BY 1' |
+          pgbench -n -c 40 -T 20 -f - | grep ^tps
+        ;;
+      purge) psql -qc "DELETE FROM bookings WHERE booking_id BETWEEN $count * 2000 AND $count * 2000 + 1999" ;;
+      index) psql -qc 'CREATE INDEX CONCURRENTLY ON bookings (trip_id)' ;;
+      verify-backup) ./ordo verify --url "$url" >/dev/null && ./ordo backup --url "$url" "copy-$count" >/dev/null ;;
+    esac
+  done
+  echo "$1: $count times"
+}
+
 case $scenario in
   rail)
     start_ordo restore "${4:?backup directory}"
     run_rail alone 20
-    echo 'SELECT trip_id % 100, count(*), max(details) FROM bookings WHERE booking_id < 100000 GROUP BY 1' |
-      pgbench -n -c 40 -T 22 -f - | awk '/^tps/ { print $3 " reports/s" }' &
-    reports_pid=$!
-    run_rail 'beside 40 reports' 5
-    wait $reports_pid
+    run_job "${5:?job}" &
+    run_rail "beside $5" 5
+    sleep 3 # Lets a short job print its count.
     ;;
   keys)
     start_ordo init

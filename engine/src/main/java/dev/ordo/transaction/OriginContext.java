@@ -24,6 +24,7 @@ import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.SessionEffects.Notice;
 import dev.ordo.statemachine.StatementDefinition;
+import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.StatementTexts;
@@ -43,6 +44,10 @@ final class OriginContext implements ExecutionContext {
     /** The budget of a statement on an event loop: about a millisecond. */
     private static final int MAX_NON_BLOCKING_ROW_COUNT = 2000;
 
+    /** The same budget for rows that each need a block of a table file to be decompressed. */
+    private static final int MAX_NON_BLOCKING_BLOCK_BYTES = 192 << 10;
+
+    private static final int BLOCK_CHECK_ROW_COUNT = 16;
     private static final int INTERRUPT_CHECK_ROW_COUNT = 256;
     private static final int MAX_HELD_NOTICE_COUNT = 64;
     private static final long[] NO_VALUES = {};
@@ -81,6 +86,7 @@ final class OriginContext implements ExecutionContext {
     private Set<String> capturedSettingNames = Set.of();
     private long statementTimestamp;
     private long chargedRowCount;
+    private long firstBlockByteCount;
     private long reservedByteCount;
 
     private long[] capturedValues = NO_VALUES;
@@ -389,6 +395,13 @@ final class OriginContext implements ExecutionContext {
     public void chargeRows(int rowCount) {
         long previousCount = chargedRowCount;
         chargedRowCount += rowCount;
+        if (isNonBlocking && chargedRowCount / BLOCK_CHECK_ROW_COUNT != previousCount / BLOCK_CHECK_ROW_COUNT) {
+            if (previousCount < BLOCK_CHECK_ROW_COUNT) {
+                firstBlockByteCount = BlockReads.getByteCount();
+            } else if (BlockReads.getByteCount() - firstBlockByteCount > MAX_NON_BLOCKING_BLOCK_BYTES) {
+                requireWorker();
+            }
+        }
         if (chargedRowCount / INTERRUPT_CHECK_ROW_COUNT != previousCount / INTERRUPT_CHECK_ROW_COUNT) {
             if (chargedRowCount > MAX_NON_BLOCKING_ROW_COUNT) {
                 requireWorker();

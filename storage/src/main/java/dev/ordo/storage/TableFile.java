@@ -127,6 +127,7 @@ final class TableFile implements AutoCloseable {
         long blockId = firstBlockId + blockIndex;
         if (!cache.tryLoad(blockId, cursor)) {
             file.readBlock(index.readHandle(blockIndex), mode, content -> {
+                BlockReads.recordRead(content.byteSize());
                 if (fillsCache) {
                     cache.offerBlock(blockId, content);
                 }

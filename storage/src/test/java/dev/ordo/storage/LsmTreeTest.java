@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -136,7 +137,13 @@ class LsmTreeTest {
         tree.write(generation);
         flush();
         long sequenceNumber = database.db.getLatestSequenceNumber();
-        assertThat(tree.get(key, sequenceNumber, ReadMode.NON_BLOCKING).value()).containsExactly(42);
+        boolean supportsNoWait = Set.of("ext4", "xfs", "btrfs")
+                .contains(Files.getFileStore(directory).type());
+        long byteCount = BlockReads.getByteCount();
+        assertThat(tree.get(key, sequenceNumber, supportsNoWait ? ReadMode.NON_BLOCKING : ReadMode.BLOCKING)
+                        .value())
+                .containsExactly(42);
+        assertThat(BlockReads.getByteCount()).isGreaterThan(byteCount);
 
         Files.write(getFirstFile(), new byte[0]);
         assertThatThrownBy(() -> tree.get(key, sequenceNumber, ReadMode.NON_BLOCKING))
