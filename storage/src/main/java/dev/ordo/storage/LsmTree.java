@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -97,11 +99,27 @@ final class LsmTree implements AutoCloseable {
     }
 
     /** Writes the sealed {@code generation} to RocksDB, and makes it readable. Called by one thread. */
-    void write(Generation generation) {
-        addToMemtable(generation, database.write(generation));
+    void write(Generation generation, Executor executor) {
+        if (!generation.getRangeDeletions().isEmpty()) {
+            // The rows must not be numbered below the tombstones, whose numbers RocksDB assigns.
+            addToMemtable(generation, database.write(generation));
+            return;
+        }
+        // No snapshot has this number until the write has succeeded, so a failed write exposes nothing.
+        long sequenceNumber = database.db.getLatestSequenceNumber() + 1;
+        CompletableFuture<Void> insertion =
+                CompletableFuture.runAsync(() -> addToMemtable(generation, sequenceNumber), executor);
+        try {
+            database.write(generation);
+        } finally {
+            insertion.join();
+        }
     }
 
     private synchronized void addToMemtable(Generation generation, long sequenceNumber) {
+        if (!memtables.isEmpty() && memtables.getFirst().getLastSeqno() == generation.getLastSeqno()) {
+            return; // The write is being repeated after a full disk.
+        }
         Memtable memtable = activeMemtable;
         boolean needsVersion =
                 memtable == null || !generation.getRangeDeletions().isEmpty();

@@ -83,7 +83,7 @@ final class Memtable implements SortedRun, AutoCloseable {
         return tombstones;
     }
 
-    /** Adds the generation whose RocksDB batch ended at {@code sequenceNumber}. */
+    /** Adds {@code generation} at a {@code sequenceNumber} that only snapshots after its RocksDB write reach. */
     void addGeneration(Generation generation, long sequenceNumber) {
         prefaultMemory(generation.getSizeBytes());
         lastSeqno = generation.getLastSeqno();

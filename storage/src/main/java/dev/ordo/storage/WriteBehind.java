@@ -28,8 +28,8 @@ final class WriteBehind implements Runnable {
     private final StoreOptions options;
     private final LayerReclaimer reclaimer;
     private final Thread thread;
-    private final ExecutorService cacheExecutor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("ordo-cache-update").daemon().factory());
+    private final ExecutorService cacheExecutor = Executors.newFixedThreadPool(
+            2, Thread.ofPlatform().name("ordo-cache-update").daemon().factory());
     private final Queue<Generation> sealed = new ConcurrentLinkedQueue<>();
     private final AtomicLong sealedBytes = new AtomicLong();
     private final AtomicLong durableLogSeqno;
@@ -220,7 +220,7 @@ final class WriteBehind implements Runnable {
             if (!context.tree().hasRoomFor(generation)) {
                 startFlush();
             }
-            context.tree().write(generation);
+            context.tree().write(generation, cacheExecutor);
         } finally {
             cacheUpdate.join();
         }

@@ -134,7 +134,7 @@ class LsmTreeTest {
         Generation generation = new Generation(0, 1);
         generation.put(key, Keys.computeHash(key), 1, new VersionedValue(new byte[] {42}, 1));
         generation.seal(1);
-        tree.write(generation);
+        tree.write(generation, Runnable::run);
         flush();
         long sequenceNumber = database.db.getLatestSequenceNumber();
         boolean supportsNoWait = Set.of("ext4", "xfs", "btrfs")
@@ -186,7 +186,7 @@ class LsmTreeTest {
         if (!tree.hasRoomFor(generation)) {
             tree.startFlush();
         }
-        tree.write(generation);
+        tree.write(generation, Runnable::run);
     }
 
     /** Returns ascending keys with long common prefixes, of which each odd one is the successor of an even one. */
