@@ -114,7 +114,8 @@ statements in that time, and under load it competed with the catch-up. `Training
 ## Class loading, and what ready means
 
 A class-loading log of a start without the cache showed 0.5 s for picocli's inspection of all commands, in each of the launcher's two
-JVMs, and 0.8 s for Bouncy Castle, which Netty prefers for PEM keys. Both are gone. Three alternating starts on a very busy machine
+JVMs, and 0.8 s for Bouncy Castle, which Netty prefers for PEM keys. The first is gone. Reading the key with the JDK instead gained nothing and was
+removed: Netty's server context parses a key of its own when its class loads. Three alternating starts on a very busy machine
 opened their ports after 3.9, 4.1 and 4.6 s instead of 4.1, 4.5 and 5.1 s; the later build also had other new code to load.
 
 A lease tolerates a lag of 1.5 s, so a site was ready while it still lagged. `ReadinessGate` waits until it keeps within 100 ms of the

@@ -6,12 +6,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.Principal;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
 
@@ -25,18 +25,17 @@ public final class PeerSecurity {
 
     /** Loads the PEM files. */
     public PeerSecurity(UUID clusterId, Path authorityCertificate, Path siteCertificate, Path siteKey)
-            throws IOException {
-        SiteCredentials credentials = SiteCredentials.read(siteCertificate, siteKey);
+            throws SSLException {
         this.clusterId = clusterId;
         File authority = authorityCertificate.toFile();
         dialerContext = SslContextBuilder.forClient()
-                .keyManager(credentials.key(), credentials.chain())
+                .keyManager(siteCertificate.toFile(), siteKey.toFile())
                 .trustManager(authority)
                 .endpointIdentificationAlgorithm(null)
                 .protocols("TLSv1.3")
                 .ciphers(CIPHERS)
                 .build();
-        acceptorContext = SslContextBuilder.forServer(credentials.key(), credentials.chain())
+        acceptorContext = SslContextBuilder.forServer(siteCertificate.toFile(), siteKey.toFile())
                 .trustManager(authority)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols("TLSv1.3")

@@ -1,14 +1,17 @@
 package dev.ordo.server.config;
 
 import com.google.common.collect.Comparators;
-import dev.ordo.transport.SiteCredentials;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -36,8 +39,8 @@ public record SecurityFiles(Path directory) {
 
     /** Returns the TLS context with which the site proves its identity to clients. */
     public SslContext createServerContext() throws IOException {
-        SiteCredentials credentials = SiteCredentials.read(getSiteCertificate(), getSiteKey());
-        return SslContextBuilder.forServer(credentials.key(), credentials.chain())
+        return SslContextBuilder.forServer(
+                        getSiteCertificate().toFile(), getSiteKey().toFile())
                 .build();
     }
 
@@ -47,10 +50,16 @@ public record SecurityFiles(Path directory) {
     }
 
     private static Instant readLatestExpiry(Path file) throws IOException {
-        return SiteCredentials.readCertificates(file).stream()
-                .map(certificate -> certificate.getNotAfter().toInstant())
-                .max(Instant::compareTo)
-                .orElseThrow();
+        try (InputStream input = Files.newInputStream(file)) {
+            return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                    .map(certificate ->
+                            ((X509Certificate) certificate).getNotAfter().toInstant())
+                    .max(Instant::compareTo)
+                    .orElseThrow(() -> new CertificateException("it is empty"));
+        } catch (CertificateException exception) {
+            throw new IOException(
+                    "%s holds no valid certificate: %s".formatted(file, exception.getMessage()), exception);
+        }
     }
 
     public String readMonitorPassword() throws IOException {
