@@ -244,6 +244,10 @@ final class TransactionBlock {
     /** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
     @Nullable
     Suspension commit(ReadMode mode) {
+        return commit(mode, true);
+    }
+
+    private @Nullable Suspension commit(ReadMode mode, boolean allowsRetry) {
         if (outcome == null) {
             objects.closeTransactionPortals();
             if (transaction == null) {
@@ -263,7 +267,7 @@ final class TransactionBlock {
         if (!outcome.isDone()) {
             return new Suspension.Completion(outcome);
         }
-        if (canRetry(outcome)) {
+        if (allowsRetry && canRetry(outcome)) {
             if (mode == ReadMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
@@ -323,7 +327,8 @@ final class TransactionBlock {
     Suspension commitPart(ReadMode mode) {
         SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
         try {
-            return commit(mode);
+            return commit(mode, false); // Its caller retries, with smaller parts.
+
         } finally {
             context.settings.restore(settings);
         }
