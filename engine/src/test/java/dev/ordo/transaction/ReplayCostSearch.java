@@ -21,12 +21,12 @@ final class ReplayCostSearch {
 
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    /** By type: an expression whose value grows with n. */
+    /** By type: an expression whose value grows with n, or is the integer k. */
     private static final Map<String, String> VALUES = new TreeMap<>(Map.ofEntries(
             Map.entry("bool", "true"),
-            Map.entry("int2", "least(n, 30000)"),
-            Map.entry("int4", "n"),
-            Map.entry("int8", "n"),
+            Map.entry("int2", "k % 32768"),
+            Map.entry("int4", "k"),
+            Map.entry("int8", "k"),
             Map.entry("float4", "1e-37"),
             Map.entry("float8", "1.1e-150"),
             Map.entry("oid", "n"),
@@ -47,14 +47,36 @@ final class ReplayCostSearch {
             Map.entry("json", "(SELECT json_agg(i) FROM generate_series(1, n / 4) i)"),
             Map.entry("jsonb", "(SELECT jsonb_agg(i) FROM generate_series(1, n / 4) i)"),
             Map.entry("_text", "ARRAY(SELECT generate_series(1, n / 4))"),
-            Map.entry("_int4", "ARRAY[n]")));
+            Map.entry("_int4", "ARRAY[k]")));
 
     /** The bodies of PL/pgSQL loops. */
     private static final List<String> STATEMENTS = List.of(
             "NULL;".repeat(2000),
             "EXECUTE 'SELECT ' || i;",
             "PERFORM recurse(i + 5000);",
-            "PERFORM recurse(20);",
+            "PERFORM recurse(40);",
+            "PERFORM scalar ->> 0, scalar #>> '{}', list ->> 0, list -> 'a' FROM exponents;",
+            "PERFORM to_jsonb(list) FROM exponents;",
+            "PERFORM json_build_array(list) FROM exponents;",
+            "PERFORM list -> 9 FROM digits;",
+            "UPDATE t__text SET value[v_int4] = 'a';",
+            "UPDATE t_jsonb SET value[v_int4] = '1';",
+            "PERFORM (repeat('7', 100000) || i)::json -> 0;",
+            "PERFORM i + 1" + "0".repeat(50_000) + ";",
+            "PERFORM (repeat('7', 40000) || i)::numeric;",
+            "PERFORM round(v_numeric, -100000 - i);",
+            "PERFORM round(v_numeric, 16000);",
+            "PERFORM (repeat('1 ', 2000) || i)::interval;",
+            "PERFORM (repeat('1 ', 20000) || i)::timestamp;",
+            "PERFORM ('1e' || 100000 + i)::interval;",
+            "PERFORM to_jsonb(v_float8), concat(v_float8, v_timestamptz);",
+            "PERFORM v_timestamptz AT TIME ZONE 'Europe/Berlin';",
+            IntStream.range(0, 12)
+                    .mapToObj(" JOIN items t%d USING (id)"::formatted)
+                    .collect(Collectors.joining("", "PERFORM FROM items", ";")),
+            "PERFORM (SELECT count(*) FROM wide a NATURAL JOIN wide b);".repeat(100),
+            "PERFORM c1 FROM wide;".repeat(500),
+            "PERFORM " + "(".repeat(100) + "SELECT i" + ")".repeat(100) + ";",
             "PERFORM count(*) FROM pg_class;",
             "PERFORM 'now'::text::regproc;",
             "CREATE TABLE IF NOT EXISTS other (id int);",
@@ -91,8 +113,8 @@ final class ReplayCostSearch {
     private final TestClient otherClient = cluster.connect(1);
     private final int size;
 
-    /** Creates a cluster whose values have about size characters. */
-    ReplayCostSearch(int size) {
+    /** Creates a cluster whose values have about size characters, and whose integers equal integer. */
+    ReplayCostSearch(int size, int integer) {
         this.size = size;
         client.run("CREATE TYPE seat_class AS ENUM ('first')");
         client.run("CREATE TABLE probe (iteration_count int)");
@@ -103,20 +125,29 @@ final class ReplayCostSearch {
                 .mapToObj("c%d int"::formatted)
                 .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
         client.run("INSERT INTO wide VALUES (1)");
+        client.run("CREATE TABLE exponents (scalar json, list json)");
+        client.run("INSERT INTO exponents VALUES ('1e131000', '[1e131000]')");
+        client.run("CREATE TABLE digits (list jsonb)");
+        client.run("INSERT INTO digits VALUES ('[1e131000, 2e131000, 3e131000, 4e131000, 5e131000]')");
         client.run(
                 "CREATE FUNCTION recurse(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n > 0 THEN recurse(n - 1) END'");
         VALUES.forEach((type, value) -> {
             client.run("CREATE TABLE t_%s (value \"%s\")".formatted(type, type));
-            client.run(
-                    "INSERT INTO t_%s SELECT (%s)::\"%s\" FROM (VALUES (%d)) v(n)".formatted(type, value, type, size));
+            client.run("INSERT INTO t_%s SELECT (%s)::\"%s\" FROM (VALUES (%d, %d)) v(n, k)"
+                    .formatted(type, value, type, size, integer));
         });
     }
 
     public static void main(String[] arguments) {
         List<Measurement> measurements = new ArrayList<>();
+        // The first pass lets the JIT compile.
+        listStatements().forEach(new ReplayCostSearch(8, 8)::measureReplay);
         for (int size : new int[] {8, 500, 4000, 30_000, 200_000}) {
-            ReplayCostSearch search = new ReplayCostSearch(size);
-            listStatements().forEach(statement -> measurements.add(search.measureReplay(statement)));
+            for (int integer :
+                    size == 8 ? new int[] {size, 100_000, -100_000, 2_000_000_000, -2_000_000_000} : new int[] {size}) {
+                ReplayCostSearch search = new ReplayCostSearch(size, integer);
+                listStatements().forEach(statement -> measurements.add(search.measureReplay(statement)));
+            }
         }
         System.out.println("statementCount=" + measurements.size());
         measurements.stream()

@@ -9,7 +9,7 @@ class ReplayCostSearchTest {
     /** Allocation stands in for time, which depends on the machine's load. */
     @Test
     void endsEveryReplayWithinItsBudget() {
-        ReplayCostSearch search = new ReplayCostSearch(4000);
+        ReplayCostSearch search = new ReplayCostSearch(4000, 4000);
         List<ReplayCostSearch.Measurement> measurements = ReplayCostSearch.listStatements().stream()
                 .map(search::measureReplay)
                 .toList();

@@ -107,11 +107,7 @@ final class JsonAccessors {
 
     private static String getTypeName(Object node) {
         if (node instanceof RawNode raw) {
-            return raw.text.startsWith("{")
-                    ? "object"
-                    : raw.text.startsWith("[")
-                            ? "array"
-                            : Json.getTypeName(Json.parse(raw.text).root());
+            return getRawTypeName(raw.text);
         }
         return Json.getTypeName(node);
     }
@@ -200,5 +196,17 @@ final class JsonAccessors {
                             .anyMatch(candidate -> containsNode(context, candidate, element)));
         }
         return Json.compareNodes(container, member) == 0;
+    }
+
+    /** Does not parse json, in which a short number can stand for 131,000 digits. */
+    private static String getRawTypeName(String json) {
+        return switch (json.charAt(0)) {
+            case '{' -> "object";
+            case '[' -> "array";
+            case '"' -> "string";
+            case 't', 'f' -> "boolean";
+            case 'n' -> "null";
+            default -> "number";
+        };
     }
 }

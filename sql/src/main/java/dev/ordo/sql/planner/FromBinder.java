@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the items of one FROM clause. */
 final class FromBinder {
+    private static final int NAME_COMPARISONS_PER_STEP = 64;
+
     private static final double VIRTUAL_ROW_COUNT = 1000;
 
     /** Some items of FROM: their rows and the names that they make visible. */
@@ -369,6 +371,9 @@ final class FromBinder {
         List<Scalar> conditions = new ArrayList<>(
                 new ExpressionBinder(binder, new Scope(outerScope, variables, columns), "JOIN conditions")
                         .bindConjuncts(join.condition()));
+        binder.chargeSteps((join.isNatural() ? left.columns : join.usingColumns()).size()
+                * columns.size()
+                / NAME_COMPARISONS_PER_STEP);
         List<String> usingNames = join.isNatural()
                 ? left.columns.stream()
                         .map(NamedValue::name)

@@ -21,6 +21,8 @@ public enum FunctionCost {
     CASE_INSENSITIVE_PAIRWISE,
     /** The second argument is the count of copies or characters. */
     REPETITION,
+    /** The second argument is a number of digits. */
+    ROUNDING,
     /** Only for a template without field widths. */
     FORMAT,
     /** Compiles the second argument, which has to be ASCII, and searches the first once. */
@@ -85,6 +87,7 @@ public enum FunctionCost {
         double productCost = switch (this) {
             case OPERANDS, ACCESSOR, LINEAR, CASE_MAPPING -> 0;
             case PAIRWISE, CASE_INSENSITIVE_PAIRWISE, FORMAT -> (double) firstCost * otherCost / 4;
+            case ROUNDING -> arguments.length > 1 && arguments[1] instanceof Long scale ? (double) scale * scale : 0;
             case REPETITION ->
                 arguments[1] instanceof Long count ? (double) Math.max(0, count) * (firstCost + otherCost) : 0;
             case REGEX ->

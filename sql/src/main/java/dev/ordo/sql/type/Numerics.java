@@ -1,5 +1,6 @@
 package dev.ordo.sql.type;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.math.BigDecimal;
@@ -65,10 +66,19 @@ public final class Numerics {
             throw createNumericOverflow();
         }
         try {
-            return normalize(new BigDecimal(trimmed));
+            // The JDK's parser takes quadratic time.
+            return normalize(NumberInput.parseBigDecimal(trimmed, trimmed.length() > MAX_REPLAYED_DIGITS));
         } catch (NumberFormatException _) {
             throw createNumericOverflow();
         }
+    }
+
+    /** As {@link #parseNumeric}, within the limits of context. */
+    static BigDecimal parseInput(String text, ValueContext context) {
+        if (text.length() > MAX_REPLAYED_DIGITS) {
+            context.denyReplay("a numeric input of over " + MAX_REPLAYED_DIGITS + " characters");
+        }
+        return checkExpansion(parseNumeric(text), text.length(), context);
     }
 
     /** Returns value, or raises 54000 if it is far larger than the inputLength bytes that it was decoded from. */

@@ -73,7 +73,7 @@ public final class TextFormat {
             case BOOLEAN -> parseBoolean(text);
             case OBJECT_ID -> parseObjectId(type, text, context);
             case FLOAT -> Numerics.parseFloat(type, text);
-            case NUMERIC -> Numerics.checkExpansion(Numerics.parseNumeric(text), text.length(), context);
+            case NUMERIC -> Numerics.parseInput(text, context);
             case BYTEA -> text.startsWith("\\x") ? Byteas.parseHex(text.substring(2)) : Byteas.parseEscaped(text);
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, context);
             case INTERVAL -> IntervalParser.parse(text, context);
