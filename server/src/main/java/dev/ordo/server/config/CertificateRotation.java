@@ -22,7 +22,7 @@ public final class CertificateRotation {
         CertificateAuthority authority = CertificateAuthority.generate(member.getClusterId());
         authority.save(authorityFiles.directory());
         String newAuthority = Files.readString(authorityFiles.getAuthorityCertificate());
-        for (SiteAddress site : member.getSites()) {
+        for (SiteAddress site : member.getSitesAndReplicas()) {
             String name = "site-" + site.id();
             PrivateFiles.createFile(
                     createDirectory(outputDirectory.resolve("step-1", name)).getAuthorityCertificate(),

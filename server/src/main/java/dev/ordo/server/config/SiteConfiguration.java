@@ -223,6 +223,10 @@ public final class SiteConfiguration {
         return sitesAndReplicas.stream().filter(address -> !address.isReplica()).toList();
     }
 
+    public List<SiteAddress> getSitesAndReplicas() {
+        return sitesAndReplicas;
+    }
+
     /** Returns the address of the site or replica with this id. */
     public Optional<SiteAddress> findAddress(int id) {
         return sitesAndReplicas.stream().filter(address -> address.id() == id).findAny();
