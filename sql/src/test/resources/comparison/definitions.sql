@@ -82,5 +82,5 @@ SELECT r.type_udt_name::text, p.ordinal_position::int, p.parameter_mode::text, p
   WHERE routine_name = 'list_codes'
 SELECT t.relname, i.indexrelname FROM pg_statio_all_tables t JOIN pg_stat_user_indexes i USING (relid) WHERE t.relname = 'parents'
 SELECT policyname FROM pg_policies
-ALTER TABLE parents DISABLE TRIGGER ALL
-ALTER TABLE parents ENABLE TRIGGER ALL
+ALTER TABLE routes DISABLE TRIGGER ALL
+ALTER TABLE routes ENABLE TRIGGER ALL

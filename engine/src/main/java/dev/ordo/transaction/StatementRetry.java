@@ -14,7 +14,13 @@ public final class StatementRetry {
     /** An attempt starts only if one as long as the average so far would end within this time of the first. */
     private static final long MAX_TOTAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Schema changes such as setval all conflict, and a parallel restore runs many. One of them commits in each round. */
+    private static final int MAX_SCHEMA_CHANGE_ATTEMPT_COUNT = 500;
+
+    private static final long MAX_SCHEMA_CHANGE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final Connection connection;
+    private final boolean isSchemaChange;
     private final PreparedSql statement;
     private final @Nullable Object[] parameters;
     private final QueryResult heldResult;
@@ -27,7 +33,9 @@ public final class StatementRetry {
             PreparedSql statement,
             @Nullable Object[] parameters,
             QueryResult result,
-            long startNanos) {
+            long startNanos,
+            boolean isSchemaChange) {
+        this.isSchemaChange = isSchemaChange;
         this.connection = connection;
         this.statement = statement;
         this.parameters = parameters;
@@ -40,8 +48,9 @@ public final class StatementRetry {
     public @Nullable Transaction startAttempt(Transaction aborted) {
         long elapsedNanos = connection.site.scheduler.getNanoTime() - startNanos;
         if (aborted.findRetry() == null
-                || attemptCount == MAX_ATTEMPT_COUNT
-                || elapsedNanos + elapsedNanos / attemptCount > MAX_TOTAL_NANOS
+                || attemptCount == (isSchemaChange ? MAX_SCHEMA_CHANGE_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)
+                || elapsedNanos + elapsedNanos / attemptCount
+                        > (isSchemaChange ? MAX_SCHEMA_CHANGE_NANOS : MAX_TOTAL_NANOS)
                 || !connection.site.lease.isCurrent()) {
             return null;
         }

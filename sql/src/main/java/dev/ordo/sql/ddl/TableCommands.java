@@ -168,7 +168,7 @@ final class TableCommands {
             case AlterTableAction.DisableTriggers _ -> {
                 if (!table.foreignKeys().isEmpty()
                         || !context.getCatalog().getReferencingKeys(table.oid()).isEmpty()) {
-                    context.sendNotice("the foreign keys of table \"" + table.name() + "\" remain enforced");
+                    throw SqlException.unsupported("suspending the foreign keys of table \"" + table.name() + "\"");
                 }
             }
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);

@@ -193,4 +193,11 @@ class SchemaChangeTest {
         assertThat(database.query("SELECT pg_typeof(code) || ' ' || sum(code - id) FROM t GROUP BY pg_typeof(code)"))
                 .containsExactly("numeric 10");
     }
+
+    @Test
+    void refusesToSuspendForeignKeys() {
+        database.execute("CREATE TABLE child (id int REFERENCES t ON DELETE CASCADE)");
+
+        assertThat(getErrorCode("ALTER TABLE t DISABLE TRIGGER ALL")).isEqualTo("0A000");
+    }
 }
