@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,5 +103,33 @@ class LargeRangeTest {
         cluster.settle();
 
         assertThat(cluster.connect(3).run("SELECT total FROM reports")).containsExactly("11998");
+    }
+
+    @Test
+    void expiresThousandsOfRowsBesideUpdatesOfOthers() {
+        client.run("UPDATE carts SET is_expired = true WHERE id <= 8000");
+        QueryResult result = client.executeHeld("UPDATE carts SET price = 0 WHERE is_expired");
+        cluster.await(commitAfter(true, "UPDATE carts SET price = 2 WHERE id = 20000"));
+
+        assertThat(result.getReplayedResult().getRowCount()).isEqualTo(4000);
+        assertThat(client.run("SELECT sum(price) FROM carts")).containsExactly("8011");
+    }
+
+    @Test
+    void deletesTheChangeLogWhenTheWatchExpires() {
+        client.run(REPORT);
+        seller.run("DELETE FROM carts WHERE id = 100");
+        assertThat(countWatchRows()).isEqualTo(2);
+
+        cluster.getSites().forEach(site -> site.wallClockOffsetMicros += TimeUnit.MINUTES.toMicros(2));
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(countWatchRows()).isZero();
+    }
+
+    private long countWatchRows() {
+        VirtualCluster.VirtualSite site = cluster.getSite(2);
+        return site.dumpRows(site.store.getPublishedSeqno()).stream()
+                .filter(row -> row.matches("005[78].*"))
+                .count();
     }
 }
