@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import java.util.SplittableRandom;
 import static dev.ordo.transaction.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -237,6 +238,19 @@ class ContentionTest {
         cluster.schedule(Duration.ofMillis(800).toNanos(), () -> cluster.getSite(1).isInboundBlocked = false);
 
         assertThat(offerUpdates(1, Duration.ofSeconds(3)).refusalCounts).containsOnly(0);
+    }
+
+    @Test
+    void refusesNothingOnNoisyMachinesAtThreeQuartersOfCapacity() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 250_000);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 40; round++) {
+            var site = cluster.getSite(1 + random.nextInt(3));
+            site.isWithoutSequencer = true;
+            cluster.schedule(Duration.ofMillis(random.nextInt(20, 300)).toNanos(), () -> site.isWithoutSequencer = false);
+
+            assertThat(offerUpdates(1, Duration.ofMillis(400)).refusalCounts).as("round %d", round).containsOnly(0);
+        }
     }
 
     /** The backlog is ordered at once, so its apply delay grows although the cluster is not overloaded. */

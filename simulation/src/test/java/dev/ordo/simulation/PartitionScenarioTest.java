@@ -1,5 +1,6 @@
 package dev.ordo.simulation;
 
+import dev.ordo.broadcast.BroadcastStatus.Participation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Full, partial, one-way and flapping partitions. Site 1 starts as the sequencer. */
 class PartitionScenarioTest {
     private static final long P4_BOUND_MILLIS = 3000;
+
+    @Test
+    void commitsThroughOnlyPeerBeforeThatHasRejoined() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(5), 10 * MILLISECOND, 20_000).startSites();
+        scenario.cluster.kill(2);
+        scenario.loop.runFor(3 * SECOND);
+        scenario.network.isolate(1);
+        scenario.network.restore(1, 2);
+        scenario.loop.runFor(3 * SECOND / 2);
+        scenario.cluster.getSite(2).diskStalledUntilNanos = scenario.loop.getNowNanos() + 5 * SECOND;
+        scenario.cluster.start(2);
+        scenario.loop.runFor(3 * SECOND / 2);
+
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, SECOND, 1)).isLessThan(300);
+        assertThat(scenario.getStatus(2).participation()).isEqualTo(Participation.REJOINING);
+    }
 
     @Test
     void commitsOnlyAtMajoritySide() {

@@ -52,6 +52,14 @@ final class CongestionController {
     /** A backlog must shrink by 2% within this time of saturation. */
     private static final long BACKLOG_PERIOD_NANOS = 5 * TARGET_DELAY_NANOS;
 
+    /** A backlog gets several such periods if its wait is shorter than this, or a stall has added to it. */
+    private static final long MAX_TRANSIENT_WAIT_NANOS = 4 * TARGET_DELAY_NANOS;
+
+    private static final int MAX_STANDING_PERIOD_COUNT = 3;
+
+    /** Slow links complete payloads in bursts, but a longer gap between samples is a stall. */
+    private static final long MAX_SAMPLE_GAP_NANOS = 3 * SAMPLE_INTERVAL_NANOS;
+
     /** An overload ends after this long without a queue, or three times as long while the window is still too small. */
     private static final long RECOVERY_NANOS = 5 * TARGET_DELAY_NANOS;
 
@@ -78,6 +86,8 @@ final class CongestionController {
     private long sampleNanos;
 
     private long saturationNanos;
+    private int standingPeriodCount;
+    private boolean hasStalledInPeriod;
     private long firstPendingBytes;
     private boolean isOverloaded;
     private long saturatedNanos;
@@ -119,6 +129,9 @@ final class CongestionController {
                 Math.max(sample.peerDelayNanos(), sample.applyDelayNanos()), localDelayNanos - TARGET_DELAY_NANOS / 2);
         boolean hasQueue = Math.max(excessNanos, delayNanos) > TARGET_DELAY_NANOS / 4;
         boolean isSaturated = delayNanos > TARGET_DELAY_NANOS / 2;
+        if (!hasQueue && sample.backlogWaitNanos() < TARGET_DELAY_NANOS / 4) {
+            standingPeriodCount = 0;
+        }
         detectOverload(sample, isSaturated, nowNanos);
 
         double nextBytes;
@@ -191,12 +204,14 @@ final class CongestionController {
             saturationNanos = 0;
         } else if (isSaturated) {
             if (saturationNanos > BACKLOG_PERIOD_NANOS) {
-                isOverloaded |= sample.pendingBytes() > firstPendingBytes - firstPendingBytes / 50;
+                if (sample.pendingBytes() > firstPendingBytes - firstPendingBytes / 50) {
+                    isOverloaded |= ++standingPeriodCount >= MAX_STANDING_PERIOD_COUNT || (sample.backlogWaitNanos() >= MAX_TRANSIENT_WAIT_NANOS && !hasStalledInPeriod);
+                }
                 saturationNanos = 0;
             }
+            hasStalledInPeriod = (saturationNanos != 0 && hasStalledInPeriod) || nowNanos - sampleNanos > MAX_SAMPLE_GAP_NANOS;
             firstPendingBytes = saturationNanos == 0 ? sample.pendingBytes() : firstPendingBytes;
-            // Slow links complete payloads in bursts, but a longer gap is a stall.
-            saturationNanos += Math.min(nowNanos - sampleNanos, saturationNanos == 0 ? 1 : 3 * SAMPLE_INTERVAL_NANOS);
+            saturationNanos += Math.min(nowNanos - sampleNanos, saturationNanos == 0 ? 1 : MAX_SAMPLE_GAP_NANOS);
         }
     }
 }
