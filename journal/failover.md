@@ -103,6 +103,22 @@ before it reads a socket again, so a protocol thread with a full queue ran its t
 The echo rule first required only that a majority was less than 450 ms late. On three sites with equally congested links
 it then deposed sequencers in turn, so the majority must now be on time.
 
+## An adaptive timeout for the sequencer
+
+A silent failover is the timeout plus 320 ms. A fixed 200 ms would depose sequencers that pause for 280 ms, as busy machines
+do. So the timeout is 200 ms plus twice the longest recent pause of any peer, up to 400 ms. The first long pause of a quiet
+cluster can still cost a view change, if it hits the sequencer.
+
+| Longest wait | Fixed 400 ms | Adaptive |
+| --- | --- | --- |
+| Sequencer isolated, mean of 12 seeds | 723 ms | 545 ms |
+| Sequencer killed, and its connections close | 318 ms | 318 ms |
+| One random fault, median of 300 seeds | 683 ms | 542 ms |
+| Three faults: seeds over 1 s; the worst | 38 of 300; 2,353 ms | 30 of 300; 1,616 ms |
+
+The stall of 6.9 s at a site whose only peer was rejoining does not arise in the simulation: such a site commits through that
+peer within 1.5 s of its start, before it has rejoined. The cold JVM of the relay and the site's own backlog are the remaining suspects.
+
 ## Congestion collapse
 
 With every link's bandwidth halved below the load for one second, the cluster never recovered, even at a load of 50%. Late

@@ -5,6 +5,8 @@ Cluster figures are from 9 machines of 8 cores with the delay matrix, each also 
 
 ## Admission
 
+These rules were later replaced by [one congestion controller](congestion-control.md).
+
 A switch that refuses while the queue is long cannot keep the pipeline full: its signal comes a commit latency late. So
 each site has a window of transactions in flight, sized by Little's law for a queueing delay of 100 ms.
 

@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import java.util.SplittableRandom;
 import static dev.ordo.transaction.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.ordo.sql.error.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -247,9 +247,12 @@ class ContentionTest {
         for (int round = 0; round < 40; round++) {
             var site = cluster.getSite(1 + random.nextInt(3));
             site.isWithoutSequencer = true;
-            cluster.schedule(Duration.ofMillis(random.nextInt(20, 300)).toNanos(), () -> site.isWithoutSequencer = false);
+            cluster.schedule(
+                    Duration.ofMillis(random.nextInt(20, 300)).toNanos(), () -> site.isWithoutSequencer = false);
 
-            assertThat(offerUpdates(1, Duration.ofMillis(400)).refusalCounts).as("round %d", round).containsOnly(0);
+            assertThat(offerUpdates(1, Duration.ofMillis(400)).refusalCounts)
+                    .as("round %d", round)
+                    .containsOnly(0);
         }
     }
 

@@ -1,10 +1,10 @@
 package dev.ordo.simulation;
 
-import dev.ordo.broadcast.BroadcastStatus.Participation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.View.Reason;
 import java.util.stream.IntStream;

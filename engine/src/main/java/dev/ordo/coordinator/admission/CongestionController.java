@@ -86,6 +86,7 @@ final class CongestionController {
     private long sampleNanos;
 
     private long saturationNanos;
+    private long linkQueueNanos;
     private int standingPeriodCount;
     private boolean hasStalledInPeriod;
     private long firstPendingBytes;
@@ -200,18 +201,27 @@ final class CongestionController {
             saturatedNanos = nowNanos;
         }
         isOverloaded &= nowNanos - saturatedNanos < (nowNanos - refusalNanos < RECOVERY_NANOS ? 3 : 1) * RECOVERY_NANOS;
+        // A pause leaves its queue at the apply threads. One that stands on the links is congestion, and releases
+        // bursts.
+        boolean hasLinkQueue = sample.payloads().minLatencyNanos() - baseLatencyNanos - sample.applyDelayNanos()
+                > TARGET_DELAY_NANOS / 2;
         if (sample.backlogWaitNanos() < TARGET_DELAY_NANOS / 4) {
-            saturationNanos = 0;
+            saturationNanos = hasLinkQueue ? saturationNanos : 0;
         } else if (isSaturated) {
             if (saturationNanos > BACKLOG_PERIOD_NANOS) {
                 if (sample.pendingBytes() > firstPendingBytes - firstPendingBytes / 50) {
-                    isOverloaded |= ++standingPeriodCount >= MAX_STANDING_PERIOD_COUNT || (sample.backlogWaitNanos() >= MAX_TRANSIENT_WAIT_NANOS && !hasStalledInPeriod);
+                    isOverloaded |= ++standingPeriodCount >= MAX_STANDING_PERIOD_COUNT
+                            || linkQueueNanos > saturationNanos * 2 / 3
+                            || (sample.backlogWaitNanos() >= MAX_TRANSIENT_WAIT_NANOS && !hasStalledInPeriod);
                 }
                 saturationNanos = 0;
             }
-            hasStalledInPeriod = (saturationNanos != 0 && hasStalledInPeriod) || nowNanos - sampleNanos > MAX_SAMPLE_GAP_NANOS;
+            hasStalledInPeriod =
+                    (saturationNanos != 0 && hasStalledInPeriod) || nowNanos - sampleNanos > MAX_SAMPLE_GAP_NANOS;
             firstPendingBytes = saturationNanos == 0 ? sample.pendingBytes() : firstPendingBytes;
-            saturationNanos += Math.min(nowNanos - sampleNanos, saturationNanos == 0 ? 1 : MAX_SAMPLE_GAP_NANOS);
+            long elapsedNanos = Math.min(nowNanos - sampleNanos, saturationNanos == 0 ? 1 : MAX_SAMPLE_GAP_NANOS);
+            linkQueueNanos = saturationNanos == 0 ? 0 : linkQueueNanos + (hasLinkQueue ? elapsedNanos : 0);
+            saturationNanos += elapsedNanos;
         }
     }
 }
