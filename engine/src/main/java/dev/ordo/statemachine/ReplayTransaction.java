@@ -23,11 +23,6 @@ final class ReplayTransaction extends BufferedTransaction {
     private static final long PASSED_ROW_COST = 500;
     private static final long PASSED_WRITE_COST = 20;
 
-    /** A large row may consist of JSON, which is slow to decode. */
-    private static final long LARGE_VALUE_BYTE_COST = 48;
-
-    private static final int LARGE_VALUE_BYTES = 16 << 10;
-
     /** Only the keys that the first execution read have been prefetched. Any other may need the disk. */
     private static final long DISK_READ_COST = 100_000;
 
@@ -91,7 +86,7 @@ final class ReplayTransaction extends BufferedTransaction {
         if (readByteCount > MAX_BYTE_COUNT) {
             throw new ReplayContext.Abort("replay exceeds maxByteCount=" + MAX_BYTE_COUNT);
         }
-        context.chargeCost(byteCount * (byteCount > LARGE_VALUE_BYTES ? LARGE_VALUE_BYTE_COST : BYTE_COST));
+        context.chargeCost(byteCount * BYTE_COST);
     }
 
     @Override

@@ -143,7 +143,10 @@ public final class TableLayout {
                 .toList();
         return new Decoder(
                 createKeyDecoder(prefix.length, clusteredKeys, firstSlot, isNeeded),
-                valueColumns.isEmpty() ? null : new RowCodec(valueColumns));
+                valueColumns.isEmpty() ? null : new RowCodec(valueColumns),
+                valueColumns.stream()
+                        .map(RowCodec.Column::type)
+                        .anyMatch(type -> (type.isArray() ? type.elementType() : type).isSameAs(Types.JSONB)));
     }
 
     /** As {@link #createDecoder}, for the columns that keys hold exactly. They start at offset. */
@@ -178,7 +181,7 @@ public final class TableLayout {
     }
 
     /** Decodes some columns of a stored row. */
-    public record Decoder(KeyDecoder keyDecoder, @Nullable RowCodec valueCodec) {
+    public record Decoder(KeyDecoder keyDecoder, @Nullable RowCodec valueCodec, boolean parsesJson) {
         void decode(byte[] key, byte[] value, @Nullable Object[] target) {
             keyDecoder.decode(key, target);
             if (valueCodec != null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.replay.ValueCosts;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -119,6 +120,9 @@ public final class TableScan implements Operator {
         if (rowValue == null) {
             // The transaction deleted the row after this cursor was opened.
             return false;
+        }
+        if (output.rowDecoder.parsesJson()) {
+            frame.execution.chargeCost(ValueCosts.estimateJsonRowCost(rowValue.length));
         }
         output.rowDecoder.decode(rowKey, rowValue, frame.slots);
         if (output.keySlot >= 0) {

@@ -22,6 +22,7 @@ public final class ValueCosts {
     private static final long SLOW_CONVERSION_FACTOR = 600;
 
     private static final long NAME_LOOKUP_WEIGHT = 8;
+    private static final int LARGE_ROW_BYTES = 16 << 10;
 
     private ValueCosts() {}
 
@@ -41,6 +42,11 @@ public final class ValueCosts {
                     case Map<?, ?> map -> sumCosts(map.keySet()) + sumCosts(map.values());
                     case null, default -> 0;
                 };
+    }
+
+    /** Returns the cost of parsing the jsonb columns of a stored row, beyond that of reading it. */
+    public static long estimateJsonRowCost(int byteCount) {
+        return byteCount > LARGE_ROW_BYTES ? TEXT_CONVERSION_FACTOR * byteCount : 0;
     }
 
     private static long sumCosts(Iterable<?> values) {
