@@ -79,4 +79,21 @@ class TransactionalMigrationTest {
         assertThat(catchError(migrator::commit).code()).isEqualTo("54000");
         assertThat(migrator.run("SELECT to_regclass('notes')")).containsExactly("null");
     }
+
+    @Test
+    void aSmallStepOfAnOnlineBuildIsReplayed() {
+        createTables(10);
+        String tag = migrator.execute(
+                        "SCHEMA CHANGE START ONLINE ALTER TABLE orders ADD UNIQUE (code), ADD CHECK (code <> 0)")
+                .getCommandTag();
+        migrator.commit();
+        String changeOid = tag.substring(tag.lastIndexOf(' ') + 1);
+        migrator.executeHeld("SCHEMA CHANGE STEP " + changeOid + " ROWS 15");
+        changeOrders(1);
+        migrator.commit();
+        migrator.run("SCHEMA CHANGE FINISH " + changeOid);
+
+        assertThat(migrator.run("SELECT code FROM orders WHERE code < 5 ORDER BY code"))
+                .containsExactly("-2", "-1", "3", "4");
+    }
 }

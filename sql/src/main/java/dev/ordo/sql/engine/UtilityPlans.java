@@ -35,9 +35,21 @@ final class UtilityPlans {
     }
 
     record Ddl(DdlStatement statement, SqlEngine engine) implements Command {
+        /** An online index build shrinks its steps where they conflict, but passes a hot row only through replay. */
+        private static final int MAX_REPLAYED_STEP_ROW_COUNT = 16;
+
+        /** Covers the binding of the new members, and the unrecorded reads of their validation. */
+        private static final long STEP_COST = 5_000_000;
+
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
-            execution.denyReplay("DDL");
+            if (statement instanceof DdlStatement.AdvanceSchemaChange step
+                    && step.rowCount() <= MAX_REPLAYED_STEP_ROW_COUNT) {
+                execution.denyReplayBefore(3, "DDL");
+                execution.chargeCost(STEP_COST);
+            } else {
+                execution.denyReplay("DDL");
+            }
             execution.checkWriteAllowed("DDL");
             String tag = DdlExecutor.execute(
                     statement,
