@@ -121,6 +121,8 @@ final class ReplayTransaction extends BufferedTransaction {
         keys.addAll(Objects.requireNonNull(range.candidateKeys()));
         keys.addAll(changedKeys);
         getWrites(0, getWriteCount()).forEach(write -> keys.add(write.key()));
+        // The first execution tested its own version of these rows, which replay may not have written.
+        commit.steps().forEach(each -> each.writes().forEach(write -> keys.add(write.key())));
         NavigableSet<byte[]> keysInRange = keys.subSet(start, true, end, false);
         context.chargeCost(keysInRange.size() * READ_COST);
         return new KeyListCursor(reverse ? keysInRange.descendingIterator() : keysInRange.iterator());

@@ -121,6 +121,10 @@ final class MemberScans {
         Set<Integer> writtenStorageIds = transaction.getWrites(0, transaction.getWriteCount()).stream()
                 .map(write -> TableWatches.getStorageId(write.key()))
                 .collect(Collectors.toSet());
+        // A read through a new index sees only the snapshot's rows, and only the table's scan certifies that.
+        Set<Integer> readStorageIds = transaction.getReads().stream()
+                .map(read -> TableWatches.getStorageId(read.key()))
+                .collect(Collectors.toSet());
         List<Table> tables = new ArrayList<>();
         for (int oid : scansByTableOid.keySet()) {
             Table table =
@@ -132,6 +136,8 @@ final class MemberScans {
                     && Objects.requireNonNull(scansByTableOid.get(oid)).stream()
                             .allMatch(scan -> after.getTable(oid).findMember(scan.memberOid()) != null)
                     && !writtenStorageIds.contains(table.storageId())
+                    && table.indexes().stream()
+                            .allMatch(index -> table.isClustered(index) || !readStorageIds.contains(index.storageId()))
                     && table.columns().stream()
                             .map(column ->
                                     column.type().isArray() ? column.type().elementType() : column.type())

@@ -76,6 +76,16 @@ class LargeRangeTest {
                 .containsExactly("12007,false");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE carts SET is_expired = false", "DELETE FROM carts"})
+    void omitsNoRowThatOnlyTheFirstExecutionWrote(String modification) {
+        client.executeHeld(modification + " WHERE id = 2 AND NOT EXISTS (SELECT FROM reports)");
+        QueryResult result = client.executeHeld("DELETE FROM carts WHERE is_expired RETURNING id");
+        cluster.await(commitAfter(true, "INSERT INTO reports VALUES (1)"));
+
+        assertThat(TestClient.readRows(result.getReplayedResult())).containsExactly("2", "4", "6");
+    }
+
     @Test
     void omitsNoRowIfTheConditionReadsAnotherTable() {
         client.run(

@@ -59,6 +59,7 @@ class TransactionalMigrationTest {
                 "ALTER TABLE orders ADD CHECK (code > 0)",
                 "ALTER TABLE orders ALTER code SET NOT NULL",
                 "SELECT count(note) FROM orders",
+                "SELECT count(*) FROM orders WHERE code = -3",
                 "UPDATE orders SET code = 0 WHERE id = 9"
             })
     void conflictsIfItsOutcomeCouldDependOnTheChangedRows(String statement) {
@@ -66,6 +67,18 @@ class TransactionalMigrationTest {
         migrator.execute("CREATE INDEX ON orders (code)");
         migrator.execute(statement);
         changeOrders(3);
+
+        assertThat(catchError(migrator::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void leavesNoOrphanIfAForeignKeyIsCheckedThroughTheNewIndex() {
+        createTables(5);
+        seller.run("ALTER TABLE orders ADD FOREIGN KEY (code) REFERENCES vouchers");
+        cluster.settle();
+        migrator.execute("CREATE INDEX ON orders (code)");
+        migrator.execute("DELETE FROM vouchers WHERE id = 9");
+        seller.run("INSERT INTO orders VALUES (9, 9)");
 
         assertThat(catchError(migrator::commit).code()).isEqualTo("40001");
     }
