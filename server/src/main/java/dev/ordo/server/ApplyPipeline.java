@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplyPipeline.class);
     private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long PUBLISH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     /** An entry usually waits tens of milliseconds for its acks, so decoding in groups saves wake-ups for free. */
     private static final long DECODE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -62,6 +63,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final ExecutorService decodeThread;
     private final ExecutorService prefetchThreads;
     private final ExecutorService applyThread;
+    private final SystemScheduler stallMonitor;
     private final BlockingQueue<UniformBatch> applyQueue = new LinkedBlockingQueue<>();
     // The next six belong to the protocol thread.
     private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
@@ -102,6 +104,8 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
         applyThread = threads.createCommitPathThread("apply");
         applyThread.execute(this::applyEntries);
+        stallMonitor = new SystemScheduler("apply-monitor", threads);
+        recordStalls();
     }
 
     @Override
@@ -126,9 +130,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         }
         decodeThread.execute(() -> {
             for (Slot slot : discardedSlots.reversed()) {
-                if (!slot.decoded().isCompletedExceptionally()) {
-                    engine.discardEntry(slot.decoded().join());
-                }
+                engine.discardEntry(slot.decoded().join());
             }
         });
     }
@@ -175,11 +177,16 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     }
 
     private void decodeEntries(List<Slot> slots) {
-        try {
             List<DecodedEntry> prefetchedEntries = new ArrayList<>();
             int byteCount = 0;
             for (Slot slot : slots) {
-                DecodedEntry decoded = engine.decodeEntry(slot.entry());
+                DecodedEntry decoded;
+                try {
+                    decoded = engine.decodeEntry(slot.entry());
+                } catch (RuntimeException | Error failure) {
+                    slot.decoded().completeExceptionally(failure); // The site fails when it applies or discards the entry.
+                    continue;
+                }
                 slot.decoded().complete(decoded);
                 if (engine.needsPrefetch(decoded)) {
                     prefetchedEntries.add(decoded);
@@ -191,10 +198,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 }
             }
             startPrefetch(prefetchedEntries);
-        } catch (RuntimeException | Error failure) {
-            slots.forEach(slot -> slot.decoded().completeExceptionally(failure));
-            throw failure;
-        }
     }
 
     /** Moves entries to a task. */
@@ -267,8 +270,18 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             engine.applyEntry(slot.decoded().join());
         } catch (RuntimeException | Error failure) {
             LOGGER.error("Cannot apply the entry with seqno={}", slot.entry().seqno());
+            skip.failedEntry.recordFailure(slot.entry().seqno());
             throw failure;
         }
+        skip.failedEntry.recordApplied(slot.entry().seqno());
+    }
+
+    private void recordStalls() {
+        Progress current = progress;
+        if (current != null && !skip.isSkipped(current.entry()) && System.nanoTime() - current.startNanos() > STALL_CHECK_INTERVAL_NANOS) {
+            skip.failedEntry.recordFailure(current.entry().seqno());
+        }
+        stallMonitor.schedule(this::recordStalls, STALL_CHECK_INTERVAL_NANOS);
     }
 
     /** Describes the entry on which the apply thread has spent over timeout, or returns null. Thread-safe. */
@@ -300,5 +313,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         decodeThread.execute(() -> decodeEntries(awaitedSlots));
         applyQueue.add(new UniformBatch(List.of(), 0));
         SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
+        stallMonitor.close();
     }
 }

@@ -22,11 +22,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An operator's way past an entry that no site can apply. A site votes to skip it once it has stopped directly before
- * it, and skips it when all others have voted too. A site that has applied the entry never votes, so no commit that has
- * been acknowledged is skipped.
+ * it, and skips it when all others have voted too. It votes only for an entry on which it has failed: after a crash it
+ * passes again through entries that it has acknowledged.
  */
 final class EntrySkip {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntrySkip.class);
+
+    final FailedEntryFile failedEntry;
 
     private final Path voteFile;
     private final long configuredSeqno;
@@ -44,6 +46,7 @@ final class EntrySkip {
         this.configuredSeqno = configuredSeqno;
         this.peerIdSupplier = peerIdSupplier;
         voteFile = directory.resolve("skip-" + configuredSeqno);
+        failedEntry = new FailedEntryFile(directory);
         hasVoted = Files.exists(voteFile);
         agreeingSiteIds.addAll(absentSiteIds);
     }
@@ -85,6 +88,10 @@ final class EntrySkip {
 
     /** Records durably that this site has applied everything before the entry, and not the entry. */
     void castVote() {
+        if (!hasVoted && failedEntry.getSeqno() != configuredSeqno) {
+            throw new IllegalStateException(
+                "this site has not failed at engine.skip_seqno=%d (failedSeqno=%d), so that entry may hold acknowledged commits; correct or remove the setting".formatted(configuredSeqno, failedEntry.getSeqno()));
+        }
         try {
             StateFile.writePortable(voteFile, Longs.toByteArray(configuredSeqno));
         } catch (IOException e) {

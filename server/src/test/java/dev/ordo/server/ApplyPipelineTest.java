@@ -32,18 +32,28 @@ import org.junit.jupiter.api.io.TempDir;
 class ApplyPipelineTest {
     private static final int ENTRY_BYTES = 5 << 20;
     private static final long SKIPPED_SEQNO = 13;
+    private static final byte[] BARRIER_PAYLOAD = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Barrier()));
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final SiteThreads threads = new SiteThreads(failures::add);
     private final SystemScheduler scheduler = new SystemScheduler("test", threads);
-    private final MemoryStore store = new MemoryStore();
+    private MemoryStore store;
     private ApplyPipeline pipeline;
     private byte[] payload;
     private EntrySkip skip;
 
+    @TempDir
+    private Path directory;
+
     @BeforeEach
-    void startPipeline(@TempDir Path directory) {
-        skip = new EntrySkip(directory, SKIPPED_SEQNO, List.of(4), () -> List.of(2, 3, 4));
+    void startPipeline() {
+        startPipeline(SKIPPED_SEQNO);
+    }
+
+    /** Starts from the founding state, like a site that has crashed before its first flush. */
+    private void startPipeline(long skippedSeqno) {
+        store = new MemoryStore();
+        skip = new EntrySkip(directory, skippedSeqno, List.of(4), () -> List.of(2, 3, 4));
         Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
         SplittableRandom random = new SplittableRandom(1);
         byte[] command = new byte[ENTRY_BYTES];
@@ -96,12 +106,13 @@ class ApplyPipelineTest {
 
     @Test
     void skipsAnUndecodableEntryOnceAllSitesHaveVoted() {
-        for (long seqno = 3; seqno <= SKIPPED_SEQNO + 1; seqno++) {
-            payload = seqno == SKIPPED_SEQNO
-                    ? new byte[] {99}
-                    : MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Barrier()));
-            deliverPayloads(seqno, seqno);
-        }
+        pipeline.close();
+        startPipeline(0);
+        deliverThroughSkippedSeqno(new byte[] {99});
+        applyUntilFailure();
+
+        startPipeline(SKIPPED_SEQNO);
+        deliverThroughSkippedSeqno(new byte[] {99});
         pipeline.deliverUniform(SKIPPED_SEQNO - 1);
         waitForPublication(SKIPPED_SEQNO - 1);
         List<Integer> informedSiteIds = new ArrayList<>();
@@ -122,6 +133,48 @@ class ApplyPipelineTest {
         skip.sendVote((siteId, _) -> informedSiteIds.add(siteId));
         assertThat(informedSiteIds).containsExactly(2, 3, 4);
         pipeline.close();
+    }
+
+    @Test
+    void refusesToSkipAnEntryThatHasNotFailed() {
+        deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
+        skip.handleVote(2, Longs.toByteArray(SKIPPED_SEQNO));
+        skip.handleVote(3, Longs.toByteArray(SKIPPED_SEQNO));
+
+        assertThat(applyUntilFailure()).hasMessageContaining("has not failed at engine.skip_seqno=13");
+        assertThat(store.getPublishedSeqno()).isLessThan(SKIPPED_SEQNO);
+        List<Integer> informedSiteIds = new ArrayList<>();
+        skip.sendVote((siteId, _) -> informedSiteIds.add(siteId));
+        assertThat(informedSiteIds).isEmpty();
+    }
+
+    @Test
+    void recordsAStalledEntryUntilItIsApplied() {
+        deliverPayloads(3, 4);
+        pipeline.deliverUniform(4);
+        pipeline.flush(); // Entry 4 is decoded only at a later flush.
+        await().until(() -> new FailedEntryFile(directory).getSeqno() == 4);
+
+        waitForPublication(4);
+        assertThat(new FailedEntryFile(directory).getSeqno()).isZero();
+        pipeline.close();
+    }
+
+    private Throwable applyUntilFailure() {
+        pipeline.deliverUniform(SKIPPED_SEQNO + 1);
+        pipeline.flush();
+        await().until(() -> !failures.isEmpty() || store.getPublishedSeqno() > SKIPPED_SEQNO);
+        pipeline.close();
+        assertThat(failures).hasSize(1);
+        return failures.removeFirst();
+    }
+
+    /** Delivers the entry after it too. */
+    private void deliverThroughSkippedSeqno(byte[] skippedPayload) {
+        for (long seqno = 3; seqno <= SKIPPED_SEQNO + 1; seqno++) {
+            payload = seqno == SKIPPED_SEQNO ? skippedPayload : BARRIER_PAYLOAD;
+            deliverPayloads(seqno, seqno);
+        }
     }
 
     private void deliverPayloads(long firstSeqno, long lastSeqno) {
