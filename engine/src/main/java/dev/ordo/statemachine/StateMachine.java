@@ -184,6 +184,7 @@ public final class StateMachine {
         writer.put(SystemKeys.ORDER_STATE, getOrderState().encode());
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.publish();
+        dictionary.publish();
         isReplayEnabled = record.isReplayEnabled;
         clusterVersion = record.getClusterVersion();
         requestGeneration = record.requestGeneration;

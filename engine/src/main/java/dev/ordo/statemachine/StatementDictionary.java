@@ -29,6 +29,9 @@ public final class StatementDictionary {
     private final ConcurrentHashMap<StatementDefinition, Long> latestIds = new ConcurrentHashMap<>();
     private volatile long lastId;
 
+    /** A later id may get another definition, if its entry is skipped. */
+    private volatile long lastPublishedId;
+
     StatementDictionary(StoreReader state) {
         byte[] start = SystemKeys.begin(SystemKeys.DEFINITION).toByteArray();
         try (Cursor rows = state.scan(start, SystemKeys.getEnd(SystemKeys.DEFINITION), false, ReadMode.BLOCKING)) {
@@ -37,10 +40,21 @@ public final class StatementDictionary {
                 install(new Slot(in.readVarLong(), new StatementDefinition(in.readSizedBytes())));
             }
         }
+        publish();
+    }
+
+    /** Lets new messages refer to the definitions so far. */
+    void publish() {
+        lastPublishedId = lastId;
     }
 
     /** Returns the id under which a new message can refer to definition, or 0 if there is none. */
     public long findId(StatementDefinition definition) {
+        long id = findUsableId(definition);
+        return id <= lastPublishedId ? id : 0;
+    }
+
+    private long findUsableId(StatementDefinition definition) {
         Long id = latestIds.get(definition);
         return id != null && id > lastId - USABLE_ID_COUNT ? id : 0;
     }
@@ -53,7 +67,7 @@ public final class StatementDictionary {
     }
 
     void define(StatementDefinition definition, StoreWriter writer) {
-        if (findId(definition) != 0) {
+        if (findUsableId(definition) != 0) {
             return;
         }
         long id = lastId + 1;
