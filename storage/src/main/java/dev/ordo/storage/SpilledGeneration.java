@@ -8,7 +8,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("restricted") // The launcher enables native access.
 final class SpilledGeneration implements AutoCloseable {
+    /** A generation can exceed the 2 GiB of a byte buffer. */
+    private static final int MAX_WRITE_BYTES = 1 << 20;
+
     final long sizeBytes;
     private final Arena arena = Arena.ofConfined();
     private final Memtable versions;
@@ -28,8 +30,9 @@ final class SpilledGeneration implements AutoCloseable {
                 FileChannel file = FileChannel.open(directory.resolve("spill"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
             original.addAllVersions(generation);
             for (MemorySegment part : original.getContent()) {
-                for (ByteBuffer buffer = part.asByteBuffer(); buffer.hasRemaining(); ) {
-                    file.write(buffer);
+                for (long offset = 0; offset < part.byteSize(); ) {
+                    long length = Math.min(MAX_WRITE_BYTES, part.byteSize() - offset);
+                    offset += file.write(part.asSlice(offset, length).asByteBuffer());
                 }
             }
             sizeBytes = file.position();
