@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import com.google.common.primitives.Longs;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -79,6 +80,19 @@ public final class RequestTable {
                 && RequestFilter.mayContain(state, requestKey);
     }
 
+    /** Returns the age up to which every commit has its row. It trails a retention that was raised lately. */
+    public static long getRetainedSeconds(StoreReader state, ClusterRecord record) {
+        VersionedValue horizon = state.get(getHorizonKey(record), ReadMode.BLOCKING);
+        long retainedMillis =
+                record.getOrderedTimeMillis() - (horizon == null ? 0 : Longs.fromByteArray(horizon.value()));
+        return Math.min(record.requestRetentionSeconds, TimeUnit.MILLISECONDS.toSeconds(retainedMillis));
+    }
+
+    /** Returns the key of the row with the previous generation's start time. No request key is empty. */
+    private static byte[] getHorizonKey(ClusterRecord record) {
+        return getKey(record.requestGeneration, new byte[0]);
+    }
+
     static void recordCommit(StoreWriter writer, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
             writer.put(getKey(record.requestGeneration, requestKey), COMMITTED);
@@ -113,6 +127,9 @@ public final class RequestTable {
                 >= TimeUnit.SECONDS.toMillis(record.requestRetentionSeconds)) {
             writer.deleteRange(getKey(0, new byte[0]), getKey(record.requestGeneration, new byte[0]));
             record.requestGeneration++;
+            if (record.getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+                writer.put(getHorizonKey(record), Longs.toByteArray(record.requestGenerationStartMillis));
+            }
             record.requestGenerationStartMillis = nowMillis;
         }
     }

@@ -48,12 +48,13 @@ final class RequestResolver {
             if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key))) {
                 return confirmCommit();
             }
-            if (maxAgeSeconds >= record.getRequestRetentionSeconds()
+            long retainedSeconds = RequestTable.getRetainedSeconds(snapshot, record);
+            if (maxAgeSeconds >= retainedSeconds
                     && requestKeys.stream().anyMatch(key -> RequestTable.mayHaveExpired(snapshot, record, key))) {
                 throw new SqlException(
                                 SqlState.REQUEST_EXPIRED,
                                 "the outcome of this request id is not known: it may have committed over retentionSeconds=%d ago"
-                                        .formatted(record.getRequestRetentionSeconds()))
+                                        .formatted(retainedSeconds))
                         .withHint("If the request is younger, pass its age: ordo_resolve_request(id, seconds).");
             }
         }

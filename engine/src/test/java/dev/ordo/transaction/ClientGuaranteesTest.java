@@ -399,6 +399,20 @@ class ClientGuaranteesTest {
     }
 
     @Test
+    void neverResolvesAnExpiredCommitAsAbortedAfterTheRetentionIsRaised() {
+        cluster.apply(new Message.SetRequestRetention(10));
+        writer.options = withRequestId("sale-1");
+        writer.run(INCREMENT);
+        cluster.runFor(Duration.ofSeconds(25));
+        cluster.apply(new Message.SetRequestRetention(3600));
+        cluster.settle();
+
+        assertThat(catchError(() -> reader.resolveRequest("sale-1", 60)).code()).isEqualTo("OD003");
+        // A use of the id within the earlier retention would still have its row.
+        assertThat(reader.resolveRequest("sale-1", 9)).isFalse();
+    }
+
+    @Test
     void endsTheLeaseWhenOnlyTheWallClockHasAdvanced() {
         cluster.getSite(2).setCutOff(true);
         cluster.getSite(2).wallClockOffsetMicros += 10_000_000;

@@ -118,7 +118,11 @@ final class TestClient extends SystemClient {
     }
 
     boolean resolveRequest(String requestId) {
-        return cluster.await(new RequestResolver(connection).resolve(requestId, Long.MAX_VALUE));
+        return resolveRequest(requestId, Long.MAX_VALUE);
+    }
+
+    boolean resolveRequest(String requestId, long maxAgeSeconds) {
+        return cluster.await(new RequestResolver(connection).resolve(requestId, maxAgeSeconds));
     }
 
     void rollback() {

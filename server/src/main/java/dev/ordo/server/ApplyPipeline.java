@@ -177,27 +177,27 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     }
 
     private void decodeEntries(List<Slot> slots) {
-            List<DecodedEntry> prefetchedEntries = new ArrayList<>();
-            int byteCount = 0;
-            for (Slot slot : slots) {
-                DecodedEntry decoded;
-                try {
-                    decoded = engine.decodeEntry(slot.entry());
-                } catch (RuntimeException | Error failure) {
-                    slot.decoded().completeExceptionally(failure); // The site fails when it applies or discards the entry.
-                    continue;
-                }
-                slot.decoded().complete(decoded);
-                if (engine.needsPrefetch(decoded)) {
-                    prefetchedEntries.add(decoded);
-                    byteCount += slot.entry().estimateBytes();
-                }
-                if (byteCount >= PREFETCH_TASK_BYTES) {
-                    startPrefetch(prefetchedEntries);
-                    byteCount = 0;
-                }
+        List<DecodedEntry> prefetchedEntries = new ArrayList<>();
+        int byteCount = 0;
+        for (Slot slot : slots) {
+            DecodedEntry decoded;
+            try {
+                decoded = engine.decodeEntry(slot.entry());
+            } catch (RuntimeException | Error failure) {
+                slot.decoded().completeExceptionally(failure); // The site fails when it applies or discards the entry.
+                continue;
             }
-            startPrefetch(prefetchedEntries);
+            slot.decoded().complete(decoded);
+            if (engine.needsPrefetch(decoded)) {
+                prefetchedEntries.add(decoded);
+                byteCount += slot.entry().estimateBytes();
+            }
+            if (byteCount >= PREFETCH_TASK_BYTES) {
+                startPrefetch(prefetchedEntries);
+                byteCount = 0;
+            }
+        }
+        startPrefetch(prefetchedEntries);
     }
 
     /** Moves entries to a task. */
@@ -278,7 +278,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private void recordStalls() {
         Progress current = progress;
-        if (current != null && !skip.isSkipped(current.entry()) && System.nanoTime() - current.startNanos() > STALL_CHECK_INTERVAL_NANOS) {
+        if (current != null
+                && !skip.isSkipped(current.entry())
+                && System.nanoTime() - current.startNanos() > STALL_CHECK_INTERVAL_NANOS) {
             skip.failedEntry.recordFailure(current.entry().seqno());
         }
         stallMonitor.schedule(this::recordStalls, STALL_CHECK_INTERVAL_NANOS);

@@ -90,7 +90,8 @@ final class EntrySkip {
     void castVote() {
         if (!hasVoted && failedEntry.getSeqno() != configuredSeqno) {
             throw new IllegalStateException(
-                "this site has not failed at engine.skip_seqno=%d (failedSeqno=%d), so that entry may hold acknowledged commits; correct or remove the setting".formatted(configuredSeqno, failedEntry.getSeqno()));
+                    "this site has not failed at engine.skip_seqno=%d (failedSeqno=%d), so that entry may hold acknowledged commits; correct or remove the setting"
+                            .formatted(configuredSeqno, failedEntry.getSeqno()));
         }
         try {
             StateFile.writePortable(voteFile, Longs.toByteArray(configuredSeqno));

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ApplyPipelineTest {
     private static final int ENTRY_BYTES = 5 << 20;
     private static final long SKIPPED_SEQNO = 13;
-    private static final byte[] BARRIER_PAYLOAD = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Barrier()));
+    private static final byte[] BARRIER_PAYLOAD =
+            MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Barrier()));
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final SiteThreads threads = new SiteThreads(failures::add);
