@@ -54,7 +54,7 @@ overload period, which a queue on the links now prevents; that was not measured 
 - A latency that stays level while the window falls is taken for distance. One sample that paired an old payload's size in flight
   with a new payload's latency once doubled the queue that way. The controller's own test found it.
 - At three quarters of the apply capacity, with a pause of 20 to 300 ms at one of three sites every 400 ms, one period of 0.5 s
-  refused updates after the 7th pause. Three periods lasted until the 56th. The test runs 40, so such noise can still cause refusals.
+  refused updates after the 7th pause. Three periods lasted until the 56th, before a queue on the links got its own condition. The test runs 40, so such noise can still cause refusals.
 
 ## Limits
 

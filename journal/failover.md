@@ -116,6 +116,10 @@ cluster can still cost a view change, if it hits the sequencer.
 | One random fault, median of 300 seeds | 683 ms | 542 ms |
 | Three faults: seeds over 1 s; the worst | 38 of 300; 2,353 ms | 30 of 300; 1,616 ms |
 
+`view-change-crash` needs 350 ms of the sequencer's silence without an election. It now first cuts one follower off for 180 ms,
+which gives every site the full timeout. Its limits, its burst and its checks are the same. Its count of transactions in flight
+includes those that wait for the congestion window; `--set engine.initial_window=16MB` puts them all into the broadcast.
+
 The stall of 6.9 s at a site whose only peer was rejoining does not arise in the simulation: such a site commits through that
 peer within 1.5 s of its start, before it has rejoined. The cold JVM of the relay and the site's own backlog are the remaining suspects.
 

@@ -83,7 +83,16 @@ final class ViewChangeCrash {
                 throw new IOException("a burst process could not open its connections");
             }
         }
+        restoreFullFailureTimeout();
         Thread.sleep(Duration.ofSeconds(3));
+    }
+
+    /** Sites that have seen no peer pause give a sequencer only half of the timeout, which is too short for the burst. */
+    private void restoreFullFailureTimeout() throws IOException, InterruptedException {
+        int follower = faults.findSequencer() % faults.getAllSites().size() + 1;
+        faults.cluster.getNetwork().blockLinks((source, destination) -> source == follower || destination == follower);
+        Thread.sleep(Duration.ofMillis(180));
+        faults.cluster.getNetwork().heal();
     }
 
     private List<String> crashTwoSites() throws IOException, InterruptedException {
