@@ -31,8 +31,9 @@ final class FailedEntryFile {
         return failedSeqno;
     }
 
+    /** A slow earlier entry, applied again after a restart, does not replace the record. */
     synchronized void recordFailure(long seqno) {
-        if (seqno != failedSeqno && seqno > appliedSeqno) {
+        if (seqno > failedSeqno && seqno > appliedSeqno) {
             failedSeqno = seqno;
             writeSeqno(seqno > appliedSeqno ? seqno : 0);
         }

@@ -161,6 +161,16 @@ class ApplyPipelineTest {
         pipeline.close();
     }
 
+    @Test
+    void keepsTheFailedEntryWhenAnEarlierOneStallsAfterARestart() {
+        pipeline.close();
+        new FailedEntryFile(directory).recordFailure(9);
+        FailedEntryFile restarted = new FailedEntryFile(directory);
+        restarted.recordFailure(5);
+        restarted.recordApplied(5);
+        assertThat(new FailedEntryFile(directory).getSeqno()).isEqualTo(9);
+    }
+
     private Throwable applyUntilFailure() {
         pipeline.deliverUniform(SKIPPED_SEQNO + 1);
         pipeline.flush();
