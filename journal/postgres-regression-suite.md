@@ -24,7 +24,7 @@ statistics, roles and passwords, advisory locks, event triggers, psql and catalo
 | `EXPLAIN`, or other rows from the system catalogs; not examined | 811 | 812 |
 | Other rows | 165 | 71 |
 
-The 71, of which the last was fixed after that run:
+The 71 of that run:
 
 | Cause | Count |
 | --- | ---: |
@@ -38,6 +38,12 @@ The 71, of which the last was fixed after that run:
 | Joins and a subquery where, worked out by hand, PostgreSQL 15.18 is wrong | 3 |
 | `DISABLE TRIGGER ALL` | 1 |
 
+Fixed since, with cases in the comparison scripts but without another run of the suite: MSK, non-greedy groups, nested `json`
+and `pg_typeof`. `DISABLE TRIGGER ALL` is covered below. Real differences that remain: the digits of floats, the command tag,
+`right` at the lowest integer, where PostgreSQL overflows, and volatile functions in a cursor, which run for all rows at once.
+A statement that may write runs to completion, so a lazy cursor needs a statement snapshot that survives other statements.
+0A000 would refuse every cursor over a function without a volatility marker, although most return the right rows.
+
 The 277 include catalog columns and internal functions that Ordo lacks, built-in roles, statements in a block that
 `PREPARE TRANSACTION` had failed, and dates before 4713 BC. They fail, but with another SQLSTATE than 0A000.
 
@@ -45,6 +51,13 @@ The 277 include catalog columns and internal functions that Ordo lacks, built-in
 
 **Literals in definitions.** The catalog stores SQL text. Storing the defining session's settings beside it would have
 changed its format, and would not fix `'now'`. DDL instead replaces each date or time literal by its value in ISO form.
+
+**Selecting a regular expression's match.** RE2/J picks groups by Perl's priorities. PostgreSQL gives each subexpression a
+greediness, fixes the whole match first, and divides it from left to right. Refusing the affected patterns would have refused
+`(\w+)=(.*?);`. So RE2/J still locates a match, and a small NFA, which runs any subexpression forward or backward, selects
+the end and the groups. A test for a match, the only use in replay, builds no NFA, except for `\y` in non-ASCII text, which
+replay denies. 20,000 random patterns with nested groups, alternatives, assertions and mixed quantifiers gave PostgreSQL 15's
+results in `regexp_match` and a global `regexp_replace`. The added time for groups was not measured.
 
 **Dates in files.** PostgreSQL reads `04/03/2024` month first by default. In a statement the author sees the result; in a
 file, nobody does, and one whose days are all below 13 loads without an error. So COPY refuses an

@@ -73,3 +73,12 @@ SELECT n + 1, count(*) FROM sample WHERE id > 0 GROUP BY n + 1 ORDER BY 2, 1
 SELECT id, 5 FROM sample WHERE c IN ('a  ', 'b') AND t IN ('one', 'a ') AND id BETWEEN 1 AND 2 ORDER BY (1)
 SELECT id FROM sample WHERE false AND id = 'x'
 SELECT 0, 'a' UNION SELECT 1, 'b'
+SELECT pg_typeof('x'), pg_typeof(NULL), pg_typeof('x'::text), pg_typeof('a' || 'b'), pg_typeof(c) FROM (SELECT 'x' AS c) s
+SELECT pg_typeof('x')
+SELECT t, extract(epoch FROM (t || ' MSK')::timestamptz), extract(epoch FROM t::timestamp AT TIME ZONE 'MSK')
+  FROM unnest(ARRAY['2011-03-27 01:59:59', '2011-03-27 02:00', '2011-03-27 02:59:59', '2011-03-27 03:00', '2010-03-28 02:30',
+  '2014-10-26 00:59:59', '2014-10-26 01:00', '2014-10-26 02:00']) t
+SELECT * FROM json_to_record(' {"a": {"z":1,  "b":[1,2], "z":2}, "b": [1,  2], "c": 1e2, "d": [{"y" :1}, null], "e": {"y" :1e1}, "f": "\u0041", "g": 1, "g": true}')
+  AS r (a json, b text, c text, d json[], e jsonb, f json, g bool)
+SELECT * FROM json_to_recordset('[{"a": [1,2], "b": 1.50}, {"a": null, "b": "2"}]') AS r (a json, b numeric)
+SELECT * FROM json_to_record('{"a": 1e2}') AS r (a int)

@@ -31,7 +31,8 @@ class ScriptedComparisonTest {
                 "records_and_constraints",
                 "planner_edges",
                 "definitions",
-                "query_forms"
+                "query_forms",
+                "regular_expressions"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

@@ -57,7 +57,7 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             boolean isNumber = token.kind() == Token.Kind.DECIMAL
                     || (token.kind() == Token.Kind.INTEGER && token.text().length() <= MAX_INTEGER_DIGITS);
             if (!isReplacing
-                    || !(isNumber || token.kind() == Token.Kind.STRING)
+                    || !(isNumber || (token.kind() == Token.Kind.STRING && !isTypeofArgument(tokens, i)))
                     || !isAnyOf(tokens.get(i - 1), OPERAND_PREDECESSORS)) {
                 continue;
             }
@@ -78,6 +78,15 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
                 ? null
                 : new StatementTemplate(
                         text.append(source, copiedLength, source.length()).toString(), literals, types);
+    }
+
+    /** Returns whether the token at index starts the argument of pg_typeof, where a parameter would be text, not unknown. */
+    private static boolean isTypeofArgument(List<Token> tokens, int index) {
+        int nameIndex = index - 1;
+        while (tokens.get(nameIndex).is("(")) {
+            nameIndex--;
+        }
+        return tokens.get(nameIndex).text().equals("pg_typeof");
     }
 
     /** Returns null for 2147483648, whose type depends on a preceding minus sign. */

@@ -108,15 +108,20 @@ final class DateTimeFunctions {
         }
         PeriodOverlap.register(all);
         all.define("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ)
-                .binary((String zone, Long value) ->
-                        SqlTimeZone.parseWithAbbreviations(zone).toLocal(value));
+                .scalar(call -> parseZone(call).toLocal(call.getLong(1)));
         all.define("timezone", TIMESTAMPTZ, TEXT, TIMESTAMP)
-                .binary((String zone, Long value) ->
-                        SqlTimeZone.parseWithAbbreviations(zone).toUtc(value));
+                .scalar(call -> parseZone(call).toUtc(call.getLong(1)));
         all.define("timezone", TIMESTAMP, INTERVAL, TIMESTAMPTZ)
                 .binary((Interval offset, Long value) -> toZone(offset).toLocal(value));
         all.define("timezone", TIMESTAMPTZ, INTERVAL, TIMESTAMP)
                 .binary((Interval offset, Long value) -> toZone(offset).toUtc(value));
+    }
+
+    private static SqlTimeZone parseZone(Definitions.Call call) {
+        if (call.getText(0).equalsIgnoreCase("msk")) {
+            call.context().denyReplayBefore(3, "the time zone MSK");
+        }
+        return SqlTimeZone.parseWithAbbreviations(call.getText(0));
     }
 
     private static void registerIntervalOperators(Definitions all) {

@@ -1,5 +1,7 @@
 package dev.ordo.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Json;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** The functions that convert JSON to records, whose type comes from a column definition list or a base record. */
 public final class JsonRecords {
     private JsonRecords() {}
+
+    /** A json value other than a string or null, in its original text. */
+    private record RawNode(String text, Object parsed) {}
 
     static void register(Definitions all) {
         for (SqlType type : List.of(Types.JSON, Types.JSONB)) {
@@ -69,7 +74,36 @@ public final class JsonRecords {
     }
 
     private static Object getRoot(@Nullable Object json, FunctionContext context) {
-        return (json instanceof Jsonb binary ? binary : Json.parse(String.valueOf(json), context)).root();
+        if (json instanceof Jsonb binary) {
+            return binary.root();
+        }
+        String text = String.valueOf(json);
+        return expandNode(new RawNode(text, Json.parse(text, context).root()));
+    }
+
+    /** Returns the parsed form of node. The members of a {@link RawNode} keep their original text. */
+    private static Object expandNode(Object node) {
+        if (!(node instanceof RawNode(String text, Object parsed))) {
+            return node;
+        }
+        if (parsed instanceof List<?> parsedElements) {
+            List<Object> elements = new ArrayList<>();
+            Json.splitMembers(text)
+                    .forEach(member -> elements.add(attachText(member, parsedElements.get(elements.size()))));
+            return elements;
+        }
+        if (parsed instanceof Map<?, ?> parsedMembers) {
+            Map<String, Object> members = Json.createObject();
+            for (Json.RawMember member : Json.splitMembers(text)) {
+                members.put(member.key(), attachText(member, requireNonNull(parsedMembers.get(member.key()))));
+            }
+            return members;
+        }
+        return parsed;
+    }
+
+    private static Object attachText(Json.RawMember member, Object parsed) {
+        return parsed instanceof String || parsed instanceof Jsonb.Null ? parsed : new RawNode(member.text(), parsed);
     }
 
     private static List<@Nullable Object> toRecords(
@@ -82,7 +116,7 @@ public final class JsonRecords {
         List<@Nullable Object> records = new ArrayList<>();
         long byteCount = 0;
         for (Object element : elements) {
-            records.add(toRecord(element, shape, base, context));
+            records.add(toRecord(expandNode(element), shape, base, context));
             context.reserveResult(byteCount += Values.estimateSize(records.getLast()));
         }
         return records;
@@ -110,8 +144,9 @@ public final class JsonRecords {
         if (node == null || node == Jsonb.Null.INSTANCE) {
             return null;
         }
-        if (type.isArray() && node instanceof List<?> elements) {
-            if (type.elementType().category() == 'N' && elements.stream().anyMatch(List.class::isInstance)) {
+        if (type.isArray() && expandNode(node) instanceof List<?> elements) {
+            if (type.elementType().category() == 'N'
+                    && elements.stream().map(JsonRecords::expandNode).anyMatch(List.class::isInstance)) {
                 throw SqlException.unsupported("a multidimensional array");
             }
             List<@Nullable Object> values = new ArrayList<>();
@@ -119,7 +154,10 @@ public final class JsonRecords {
             return values;
         }
         if (!type.fields().isEmpty()) {
-            return toRecord(node, type, null, context);
+            return toRecord(expandNode(node), type, null, context);
+        }
+        if (node instanceof RawNode raw) {
+            return TextFormat.parse(type, raw.text, context);
         }
         boolean isJson = type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
         return TextFormat.parse(type, node instanceof String text && !isJson ? text : Json.format(node), context);

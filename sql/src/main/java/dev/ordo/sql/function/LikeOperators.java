@@ -96,12 +96,12 @@ final class LikeOperators {
     }
 
     private static String convertSimilarPattern(String pattern, String escapeText) {
-        return "^(?:" + String.join("", convertSimilarParts(pattern, escapeText, false)) + ")$";
+        return "^(?:" + String.join("", convertSimilarParts(pattern, escapeText)) + ")$";
     }
 
     /** Returns a regular expression whose only group is the part that SUBSTRING with the SIMILAR pattern selects. */
     static String convertSubstringPattern(String pattern, String escapeText) {
-        List<String> parts = convertSimilarParts(pattern, escapeText, true);
+        List<String> parts = convertSimilarParts(pattern, escapeText);
         if (parts.size() > 3) {
             throw new SqlException(
                     SqlState.INVALID_USE_OF_ESCAPE_CHARACTER,
@@ -109,16 +109,14 @@ final class LikeOperators {
         }
         return parts.size() == 1
                 ? "^(" + parts.getFirst() + ")$"
-                : "^(?:" + parts.get(0) + ")(" + parts.get(1) + ")"
+                : "^(?:" + parts.get(0) + "){1,1}?(" + parts.get(1) + "){1,1}"
                         + (parts.size() == 3 ? "(?:" + parts.get(2) + ")$" : "$");
     }
 
     /**
      * Translates the parts of pattern between its escaped double quotes.
-     *
-     * @param isFirstPartLazy whether the first part matches as little as it can
      */
-    private static List<String> convertSimilarParts(String pattern, String escapeText, boolean isFirstPartLazy) {
+    private static List<String> convertSimilarParts(String pattern, String escapeText) {
         int escape = parseEscape(escapeText);
         List<String> parts = new ArrayList<>();
         StringBuilder out = new StringBuilder();
@@ -140,9 +138,6 @@ final class LikeOperators {
                             case '\\', '.', '^', '$' -> "\\" + (char) c;
                             default -> Character.toString(c);
                         });
-                if (isFirstPartLazy && parts.isEmpty() && !isInBrackets && "%*+?}".indexOf(c) >= 0) {
-                    out.append('?');
-                }
             }
             isEscaped = !isEscaped && c == escape;
         }

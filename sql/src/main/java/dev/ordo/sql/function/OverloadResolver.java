@@ -215,7 +215,7 @@ final class OverloadResolver {
             SqlType parameter = definition.getParameterType(i);
             SqlType argument = arguments.get(i).withoutModifier();
             if (parameter.isSameAs(ANY) || (parameter.equals(RECORD) && !argument.isUnknown())) {
-                types.add(argument.isUnknown() ? TEXT : argument);
+                types.add(argument.isUnknown() && !definition.name().equals("pg_typeof") ? TEXT : argument);
             } else {
                 types.add(
                         parameter.isSameAs(ANYARRAY) && argument.isArray() && argument.lowerBound() == 0

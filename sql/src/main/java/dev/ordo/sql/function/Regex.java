@@ -2,20 +2,19 @@ package dev.ordo.sql.function;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.re2j.Matcher;
+import com.google.common.base.Suppliers;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A PostgreSQL regular expression on RE2/J, which matches in linear time without backtracking.
- *
- * @param size the number of atoms after the expansion of bounded repetitions; it bounds the work per character
  */
-public record Regex(Pattern pattern, int size) {
+public final class Regex {
 
     /** Charged for each use, because whether the pattern is cached differs between sites. */
     private static final long COMPILATION_WORK_PER_ATOM = 64;
@@ -34,6 +33,28 @@ public record Regex(Pattern pattern, int size) {
 
     private static final Cache<List<String>, Regex> CACHE =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
+
+    final Pattern pattern;
+    final boolean hasReluctantQuantifier;
+    final boolean hasWordBoundary;
+
+    /** Built on first use. Replay only tests for a match, so the apply thread never waits for it. */
+    final Supplier<RegexAutomaton> automaton;
+
+    /** The number of atoms after the expansion of bounded repetitions; it bounds the work per character. */
+    private final int size;
+
+    private Regex(RegexSyntax syntax, boolean addsCases, int flags) {
+        boolean isMultiline = (flags & Pattern.MULTILINE) != 0;
+        pattern = Pattern.compile(syntax.translate(addsCases, isMultiline), flags);
+        hasReluctantQuantifier = syntax.hasReluctantQuantifier();
+        hasWordBoundary = syntax.tokens().contains("\\y") || syntax.tokens().contains("\\Y");
+        size = syntax.size();
+        automaton = Suppliers.memoize(() -> new RegexAutomaton(
+                RegexTree.parseTokens(syntax.tokens()),
+                token -> Pattern.compile(RegexSyntax.translateWithOptions(token, addsCases, isMultiline), flags),
+                isMultiline));
+    }
 
     /** Returns whether replay may search with source. */
     public static boolean isReplayable(String source) {
@@ -61,27 +82,30 @@ public record Regex(Pattern pattern, int size) {
     }
 
     /** Passes the first match, or every match if {@code isGlobal}, to {@code action}. Returns whether there was one. */
-    boolean findMatches(FunctionContext context, String text, boolean isGlobal, Consumer<Matcher> action) {
+    boolean findMatches(FunctionContext context, String text, boolean isGlobal, Consumer<RegexMatcher> action) {
         return findMatches(context, text, 0, isGlobal, action);
     }
 
     /** As the other overload, from the char index firstStart on. */
     boolean findMatches(
-            FunctionContext context, String text, int firstStart, boolean isGlobal, Consumer<Matcher> action) {
+            FunctionContext context, String text, int firstStart, boolean isGlobal, Consumer<RegexMatcher> action) {
         StringFunctions.chargeSearch(context, text.length(), size * 4L);
         context.chargeBudget(size * COMPILATION_WORK_PER_ATOM);
-        Matcher matcher = pattern.matcher(text);
+        RegexMatcher matcher = new RegexMatcher(context, this, text);
         int matchCount = 0;
         long searchedLength = 0;
-        for (int start = firstStart; (isGlobal || matchCount == 0) && start <= text.length() && matcher.find(start); ) {
+        for (int start = firstStart; start <= text.length() && matcher.findMatch(start); ) {
             action.accept(matcher);
-            start = matcher.end();
-            if (matcher.start() == start) {
+            if (!isGlobal) {
+                return true;
+            }
+            start = matcher.getEnd();
+            if (matcher.getStart() == start) {
                 start += start < text.length() ? Character.charCount(text.codePointAt(start)) : 1;
             }
             // The search for the longest match can read to the end of the text each time.
-            searchedLength += text.length() - matcher.end();
-            context.chargeBudget(isGlobal ? (long) (text.length() - matcher.end()) * size / 16 : 0);
+            searchedLength += text.length() - matcher.getEnd();
+            context.chargeBudget((long) (text.length() - matcher.getEnd()) * size / 16);
             if (searchedLength > 1L << 32) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -104,7 +128,7 @@ public record Regex(Pattern pattern, int size) {
             flags &= ~Pattern.CASE_INSENSITIVE;
         }
         try {
-            return new Regex(Pattern.compile(syntax.translate(addsCases), flags), syntax.size());
+            return new Regex(syntax, addsCases, flags);
         } catch (PatternSyntaxException e) {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription(), e);

@@ -5,7 +5,6 @@ import static dev.ordo.sql.type.Types.BPCHAR;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.TEXT;
 
-import com.google.re2j.Matcher;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -85,7 +84,7 @@ final class RegexFunctions {
      * @param matchNumber the match to pass to action, counted from 1, or 0 for all
      */
     private static long findFrom(
-            Call call, int startIndex, String options, long matchNumber, Consumer<Matcher> action) {
+            Call call, int startIndex, String options, long matchNumber, Consumer<RegexMatcher> action) {
         String text = call.getText(0);
         long skippedCount = getAtLeast(call, startIndex, "start", 1, 1) - 1;
         Regex regex = Regex.compile(call.context(), call.getText(1), options);
@@ -105,8 +104,8 @@ final class RegexFunctions {
         long group = getAtLeast(call, 5, "subexpr", 0, 0);
         @Nullable String[] result = {null};
         findFrom(call, 2, getLocalOptions(call, 4), getAtLeast(call, 3, "n", 1, 1), matcher -> {
-            if (group <= Math.max(1, matcher.groupCount())) {
-                result[0] = matcher.group((int) Math.min(group, matcher.groupCount()));
+            if (group <= Math.max(1, matcher.getGroupCount())) {
+                result[0] = matcher.getGroup((int) Math.min(group, matcher.getGroupCount()));
             }
         });
         return result[0];
@@ -115,7 +114,7 @@ final class RegexFunctions {
     private static @Nullable String findSimilarPart(Call call) {
         @Nullable String[] result = {null};
         Regex.compile(call.context(), LikeOperators.convertSubstringPattern(call.getText(1), call.getText(2)), "")
-                .findMatches(call.context(), call.getText(0), false, matcher -> result[0] = matcher.group(1));
+                .findMatches(call.context(), call.getText(0), false, matcher -> result[0] = matcher.getGroup(1));
         return result[0];
     }
 
@@ -131,8 +130,8 @@ final class RegexFunctions {
         Regex.compile(call.context(), call.getText(1), options)
                 .findMatches(call.context(), call.getText(0), options.contains("g"), matcher -> {
                     List<@Nullable String> groups = new ArrayList<>();
-                    for (int group = Math.min(1, matcher.groupCount()); group <= matcher.groupCount(); group++) {
-                        groups.add(matcher.group(group));
+                    for (int group = Math.min(1, matcher.getGroupCount()); group <= matcher.getGroupCount(); group++) {
+                        groups.add(matcher.getGroup(group));
                         call.context().reserveResult(byteCount[0] += Values.estimateSize(groups.getLast()));
                     }
                     matches.add(groups);
@@ -146,14 +145,14 @@ final class RegexFunctions {
         int[] copiedEnd = {0};
         findFrom(call, startIndex, options, matchNumber, matcher -> {
             appendReplacement(
-                    call.context(), out.append(text, copiedEnd[0], matcher.start()), call.getText(2), matcher);
-            copiedEnd[0] = matcher.end();
+                    call.context(), out.append(text, copiedEnd[0], matcher.getStart()), call.getText(2), matcher);
+            copiedEnd[0] = matcher.getEnd();
         });
         return out.append(text, copiedEnd[0], text.length()).toString();
     }
 
     private static void appendReplacement(
-            FunctionContext context, StringBuilder out, String replacement, Matcher matcher) {
+            FunctionContext context, StringBuilder out, String replacement, RegexMatcher matcher) {
         context.chargeBudget(replacement.length());
         for (int i = 0; i < replacement.length(); i++) {
             // The index of the escaped character is the group number; 0 is the whole match and 10 a backslash.
@@ -162,8 +161,8 @@ final class RegexFunctions {
                     : -1;
             if (group < 0 || group == 10) {
                 out.append(replacement.charAt(i));
-            } else if (group <= matcher.groupCount()) {
-                out.append(Objects.requireNonNullElse(matcher.group(group), ""));
+            } else if (group <= matcher.getGroupCount()) {
+                out.append(Objects.requireNonNullElse(matcher.getGroup(group), ""));
             }
             i += group < 0 ? 0 : 1;
             StringFunctions.reserveText(context, out.length());
@@ -176,10 +175,10 @@ final class RegexFunctions {
         int[] partStart = {0};
         Regex.compile(call.context(), call.getText(1), getLocalOptions(call, 2))
                 .findMatches(call.context(), text, true, matcher -> {
-                    if (matcher.end() > partStart[0] && matcher.start() < text.length()) {
-                        parts.add(text.substring(partStart[0], matcher.start()));
+                    if (matcher.getEnd() > partStart[0] && matcher.getStart() < text.length()) {
+                        parts.add(text.substring(partStart[0], matcher.getStart()));
                         call.context().reserveResult((long) parts.size() * Values.ELEMENT_OVERHEAD_BYTES);
-                        partStart[0] = matcher.end();
+                        partStart[0] = matcher.getEnd();
                     }
                 });
         parts.add(text.substring(partStart[0]));

@@ -83,11 +83,24 @@ record RegexSyntax(String embeddedOptions, List<String> tokens, int size) {
     }
 
     /** Returns the expression in RE2/J's syntax. With addsCases, each character also matches in its other cases. */
-    String translate(boolean addsCases) {
+    String translate(boolean addsCases, boolean isMultiline) {
         return tokens.stream()
-                .map(RegexSyntax::translateToken)
-                .map(token -> addsCases ? addCases(token) : token)
+                .map(token -> translateWithOptions(token, addsCases, isMultiline))
                 .collect(Collectors.joining());
+    }
+
+    /** Translates one token. With isMultiline, a negated class excludes the newline. */
+    static String translateWithOptions(String token, boolean addsCases, boolean isMultiline) {
+        String result = translateToken(token);
+        if (isMultiline && token.startsWith("[^")) {
+            result = "[^\\n" + escapeClassStart(result.substring(2));
+        }
+        return addsCases ? addCases(result) : result;
+    }
+
+    /** Escapes the two characters that stand for themselves only at the start of a class. */
+    private static String escapeClassStart(String members) {
+        return members.replaceFirst("^[-\\]]", "\\\\$0");
     }
 
     private static String translateToken(String token) {
@@ -132,7 +145,6 @@ record RegexSyntax(String embeddedOptions, List<String> tokens, int size) {
                         .appendCodePoint(Character.toUpperCase(codePoint));
             }
         }
-        // These two characters stand for themselves only at the start of a class.
-        return result + characterClass.substring(opening.length()).replaceFirst("^[-\\]]", "\\\\$0");
+        return result + escapeClassStart(characterClass.substring(opening.length()));
     }
 }

@@ -163,6 +163,10 @@ public final class SqlTimeZone {
         if (getOffsetSeconds(utcMicros) != offsetAfter) {
             utcMicros = localMicros - getOffsetSeconds(localMicros - MICROS_PER_DAY) * MICROS_PER_SECOND;
         }
+        if (isStandardTime) {
+            // An abbreviation stands for its offset at that instant, which for a skipped time is the new one.
+            utcMicros = localMicros - getOffsetSeconds(utcMicros) * MICROS_PER_SECOND;
+        }
         return DateTimes.checkTimestamp(utcMicros);
     }
 
