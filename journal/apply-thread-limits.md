@@ -25,4 +25,5 @@ ahead of the commit and become visible at once, which the store does not have.
 | --- | --- |
 | A command in the order | A stuck site never reaches it, and another may apply the entry before it sees the command |
 | A setting at each site | One site that has applied the entry and acknowledged a commit would be outvoted |
-| The setting, and a durable vote that a site casts only directly before the entry | Chosen. All sites must vote |
+| The setting, and a durable vote that a site casts only directly before the entry | Built first, and wrong. A crash loses up to 30 s of unflushed rows, so every site stops before a mistyped, acknowledged entry too |
+| The same, but only for the entry on which that site has recorded a crash or a stall | Chosen. All sites must vote |

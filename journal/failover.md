@@ -21,6 +21,18 @@ The longest wait at a connected site in each run, over seeds 5,001 to 6,000, whi
 | Three faults, SQL | d9158f9 | 1,521 | 2,134 | 2,701 | 2,710 | 31 |
 | | f49a3f4 | 1,367 | 1,728 | 2,036 | 2,518 | 0 |
 
+The runs of f49a3f4 with one fault divide as follows. The sequencer's timeout was a fixed 400 ms.
+
+| fault | median | worst |
+| --- | --- | --- |
+| Up to four other sites than the sequencer are killed, paused or lose power | 127 to 166 ms | 260 ms |
+| The sequencer's process is killed, and its connections close | 306 ms | 318 ms |
+| The sequencer loses power, pauses or is isolated | 705 to 709 ms | 764 ms |
+| The same, with up to three other sites | 740 to 753 ms | 859 ms |
+| The sequencer receives nothing; with up to three other sites | 766 ms; 869 ms | 882 ms; 1,057 ms |
+| The sequencer's links are slow or congested; with those of up to three other sites | 736 ms; 812 ms | 1,038 ms; 1,499 ms |
+| Two halves with one bridge, which is not the sequencer | 647 ms | 918 ms |
+
 This simulation has a light load, and cuts all links of a partition at once. It missed the split votes and the lost last
 payloads below, which the runs on nine machines found, and which it shows only at a high rate.
 

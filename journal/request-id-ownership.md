@@ -20,3 +20,6 @@ the id for all of them, since otherwise `aborted` would not be final.
 
 A hit gives OD003, never a wrong answer. By calculation the filter is useless beyond a few hundred million ids, so a caller can
 pass the request's age, which bypasses it. Ids that committed below cluster version 3 are not in it.
+
+The age was first compared with the current retention, so an expired commit resolved as `aborted` once the retention had been
+raised. Each generation now stores when the previous one began, and the age must lie within that span too.

@@ -85,3 +85,52 @@ to 50% more, and puts a whole range into the read set of a statement that writes
 Charging each expression to the work budget adds a test of a flag to a first execution. `StatementBenchmark`, old and new
 alternately three times on a busy machine, could not resolve it: a point update took 350, 319 and 602 ns before, and 380,
 484 and 353 ns after.
+
+## Time beside PostgreSQL
+
+This run predates 601185d, and so the [table reader](table-reader.md) and [adaptive plans](adaptive-plans.md).
+
+One site against PostgreSQL 15 on a 32-core virtual machine that ran other jobs, over JDBC on loopback with one
+connection, both serializable and with fsync. Ordo uses TLS and has a memory budget of 16 GB; PostgreSQL has no TLS, 1 GB of
+buffers and no parallel workers. Times are in milliseconds, the median of five alternating rounds in one run, for 4,000
+and for 1,000,000 bookings. Between runs, times vary by up to a factor of 2, and short ones by more.
+
+| Class | Ordo, small | PostgreSQL | Ratio | Ordo, large | PostgreSQL | Ratio |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Point select | 0.18 | 0.11 | 1.5 | 0.29 | 0.20 | 1.4 |
+| Secondary index | 0.12 | 0.13 | 0.9 | 0.15 | 0.15 | 1.0 |
+| Range of 100 rows | 0.30 | 0.21 | 1.4 | 0.86 | 0.78 | 1.1 |
+| List of keys | 0.12 | 0.13 | 1.0 | 0.21 | 0.22 | 1.0 |
+| Index join | 0.12 | 0.13 | 0.9 | 0.27 | 0.27 | 1.0 |
+| Correlated subquery | 0.19 | 0.20 | 1.0 | 0.32 | 0.40 | 0.8 |
+| Recursive CTE | 0.12 | 0.82 | 0.2 | 0.25 | 0.31 | 0.8 |
+| `jsonb` access | 0.12 | 0.12 | 1.0 | 0.30 | 0.23 | 1.3 |
+| Count of all rows | 1.62 | 0.46 | 3.5 | 141 | 105 | 1.3 |
+| Filter on all rows | 3.43 | 0.93 | 3.7 | 327 | 252 | 1.3 |
+| GROUP BY on all rows | 2.20 | 1.25 | 1.8 | 310 | 256 | 1.2 |
+| Top 10 of all rows | 4.96 | 1.69 | 2.9 | 311 | 175 | 1.8 |
+| DISTINCT on all rows | 2.79 | 0.84 | 3.3 | 424 | 781 | 0.5 |
+| Join of all rows by key | 4.01 | 1.58 | 2.5 | 1,316 | 994 | 1.3 |
+| Join of all rows without index | 1.50 | 0.63 | 2.4 | 157 | 197 | 0.8 |
+| NOT EXISTS on all rows | 6.29 | 0.75 | 8.4 | 1,893 | 260 | 7.3 |
+| EXCEPT on all rows | 2.03 | 1.02 | 2.0 | 796 | 834 | 1.0 |
+| Window on all rows | 0.76 | 1.13 | 0.7 | 791 | 381 | 2.1 |
+| Update | 1.77 | 0.39 | 4.5 | 1.72 | 0.35 | 5.0 |
+| Insert with serial and foreign key | 1.79 | 0.42 | 4.3 | 1.75 | 0.39 | 4.4 |
+| Upsert | 1.82 | 0.38 | 4.8 | 1.78 | 0.37 | 4.8 |
+| UPDATE FROM | 1.90 | 0.45 | 4.2 | 1.78 | 0.50 | 3.5 |
+| Data-modifying CTE | 1.87 | 0.45 | 4.1 | 1.79 | 0.45 | 3.9 |
+| PL/pgSQL read and update | 1.88 | 0.39 | 4.9 | 1.76 | 0.46 | 3.8 |
+| PL/pgSQL loop of 10,000 | 2.34 | 0.85 | 2.8 | 2.40 | 0.92 | 2.6 |
+| Update of 500 rows | 2.64 | 2.57 | 1.0 | 2.76 | 8.46 | 0.3 |
+| Count of all rows, after the updates | 1.75 | 0.53 | 3.3 | 113 | 85 | 1.3 |
+
+Where Ordo is over 2 times slower:
+
+- **Writes** pass through the total order even on one site: batching, the log and the apply thread add about 1.4 ms.
+  Across a wide-area network, that is 1% of a commit.
+- **Scans of the small table** start again on a worker thread after 2,000 rows, which repeats half of the table.
+- **Joins of whole tables** use an index whenever there is one, and 74% of `NOT EXISTS` is point reads of rows at random
+  positions. PostgreSQL knows the sizes and hashes. An index that holds all columns of the subquery, here on
+  `(customer_id, price)`, avoids the point reads.
+- **PL/pgSQL** boxes each value and checks each expression's plan, and the loop's first 2,000 iterations run twice.

@@ -38,7 +38,7 @@ on a busy machine. The full data set took 528 s on a quiet machine and 585 s on 
 
 ## Measurements
 
-The current figures are in `docs/recovery.md`.
+[rejoin-runs.md](rejoin-runs.md) has the runs on the full data set.
 
 ### Three sites on one machine
 

@@ -75,7 +75,20 @@ machine that did nothing else.
 | Zipf | 75-81 | 43-45 |
 | All cached | 35-40 | 39-41 |
 
-[docs/storage.md](../docs/storage.md) has the other keys. An uncached read costs 1.2 to 1.3 times a cached one, and
+The server's CPU time for one
+read by primary key, in µs, as the range of three runs on 8 cores of an AMD EPYC virtual machine. The tables hold 0.5 GB,
+and their files are in the page cache. The sizes are `memory.block_cache` and `shared_buffers`.
+
+| key, distribution | Ordo, 32 MB | Ordo, 6 GB | PostgreSQL 15, 32 MB | PostgreSQL 15, 2 GB |
+| --- | --- | --- | --- | --- |
+| uuid, uniform | 50 to 53 | 39 to 41 | 93 to 95 | 70 to 87 |
+| uuid, Zipf | 43 to 45 | 37 to 40 | 86 to 88 | 67 to 84 |
+| text, uniform | 45 to 51 | 37 to 39 | 93 to 96 | 71 to 86 |
+| text, Zipf | 41 to 46 | 35 to 39 | 81 to 86 | 79 to 89 |
+| integer and 1.5 KB rows, uniform | 43 to 50 | 37 to 42 | 67 to 73 | 63 to 73 |
+| integer and 1.5 KB rows, Zipf | 35 to 41 | 34 to 42 | 58 to 60 | 62 to 70 |
+
+An uncached read costs 1.2 to 1.3 times a cached one, and
 PostgreSQL needs 1.5 to 2.0 times Ordo's CPU; the target was 2. These tables were written by INSERT, so few files use ZSTD.
 
 ## Writes
