@@ -82,8 +82,8 @@ class PointInTimeRecoveryTest {
         }
 
         String count = "SELECT count(*) FROM sales WHERE id <= " + expectedCount;
-        assertThat(queryBackup(recoverBackup(beforeDelete, secondArchive), count))
-                .isEqualTo(String.valueOf(expectedCount));
+        Backup restored = recoverBackup(beforeDelete, secondArchive);
+        assertThat(queryBackup(restored, count)).isEqualTo(String.valueOf(expectedCount));
         Backup afterDelete = recoverBackup(new RecoveryTarget.AtSeqno(deleteSeqno), secondArchive);
         assertThat(afterDelete.getSummary().seqno()).isEqualTo(deleteSeqno);
         assertThat(queryBackup(afterDelete, count)).isEqualTo("0");
@@ -94,8 +94,11 @@ class PointInTimeRecoveryTest {
         assertThatThrownBy(() -> recoverBackup(new RecoveryTarget.AtSeqno(2), secondArchive))
                 .hasMessageContaining("use an earlier backup");
 
-        try (var file = new RandomAccessFile(
-                ArchiveSegment.listSegments(secondArchive).getLast().file().toFile(), "rw")) {
+        ArchiveSegment lastNeededSegment = ArchiveSegment.listSegments(secondArchive).stream()
+                .filter(segment -> segment.firstSeqno() <= restored.getSummary().seqno())
+                .toList()
+                .getLast();
+        try (var file = new RandomAccessFile(lastNeededSegment.file().toFile(), "rw")) {
             file.seek(30);
             int value = file.read();
             file.seek(30);

@@ -1,7 +1,7 @@
 package dev.ordo.cli.cluster;
 
 import com.google.common.base.Splitter;
-import dev.ordo.cli.recovery.ArchiveOptions;
+import dev.ordo.cli.site.ArchiveOptions;
 import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;

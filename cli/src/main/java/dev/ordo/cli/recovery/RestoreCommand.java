@@ -1,5 +1,6 @@
 package dev.ordo.cli.recovery;
 
+import dev.ordo.cli.site.ArchiveOptions;
 import dev.ordo.cli.site.NewClusterOptions;
 import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.ClusterInitializer;

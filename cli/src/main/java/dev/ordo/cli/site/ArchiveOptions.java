@@ -1,4 +1,4 @@
-package dev.ordo.cli.recovery;
+package dev.ordo.cli.site;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
