@@ -55,6 +55,11 @@ overload period, which a queue on the links now prevents; that was not measured 
   with a new payload's latency once doubled the queue that way. The controller's own test found it.
 - At three quarters of the apply capacity, with a pause of 20 to 300 ms at one of three sites every 400 ms, one period of 0.5 s
   refused updates after the 7th pause. Three periods lasted until the 56th, before a queue on the links got its own condition. The test runs 40, so such noise can still cause refusals.
+- Every reporting site counted in the majority's delay. After a power loss of all nine sites, the active ones committed one update
+  per round trip for 12 s. The logs fit this cause: the sites that were catching up were the majority for 4 s, and `CatchUpHeadroom`
+  kept the throttled rate as the capacity for 8 s more. Now a site counts only from its first lease, and a rate under more than
+  three target delays is no capacity. Excluding every site without a lease was rejected: an overloaded majority loses its leases
+  too, and must still slow the others. Each half has a unit test; their separate gains on a cluster were not measured.
 
 ## Limits
 

@@ -105,7 +105,7 @@ final class SiteServices {
         submitter = new Submitter(cluster, scheduler, timeouts, config.batchIntervalNanos(), random.nextLong());
         digests = new DigestMonitor(config.siteId(), cluster);
         lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, timeouts, submitter, digests, rowIds);
-        progress = new PeerProgress(config.siteId(), store, cluster, scheduler);
+        progress = new PeerProgress(config.siteId(), store, cluster, scheduler, lease::isCurrent);
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(
                 config.siteId(), store, progress, scheduler, submitter, counters, config.initialWindowBytes());

@@ -19,6 +19,9 @@ final class CatchUpHeadroom {
     /** The capacity is taken from this many saturated samples in a row, but for the first. */
     private static final int SATURATED_SAMPLE_COUNT = 3;
 
+    /** Above this many target delays, the windows shrink to drain the queue, so the commit rate is not the capacity. */
+    private static final double MAX_STANDING_DELAY_RATIO = 3;
+
     /** After this long the capacity is forgotten, so that the cluster probes for it again. */
     private static final long CAPACITY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(8);
 
@@ -47,7 +50,9 @@ final class CatchUpHeadroom {
         long refusalCount = counters.overloadRefusals.sum();
         double previousPerNano = commitsPerNano;
         commitsPerNano = (double) (commitCount - sampledCommitCount) / (nowNanos - sampleStartNanos);
-        boolean isSaturated = majorityDelayNanos > targetDelayNanos / 2 && refusalCount > sampledRefusalCount;
+        boolean isSaturated = majorityDelayNanos > targetDelayNanos / 2
+                && majorityDelayNanos <= targetDelayNanos * MAX_STANDING_DELAY_RATIO
+                && refusalCount > sampledRefusalCount;
         saturatedSampleCount = isSaturated ? saturatedSampleCount + 1 : 0;
         if (saturatedSampleCount >= SATURATED_SAMPLE_COUNT && commitsPerNano > 0) {
             capacityPerNano = (previousPerNano + commitsPerNano) / 2;

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells the other sites how far this one has applied the order and how far it is behind, and keeps what they tell. A
@@ -23,7 +24,11 @@ public final class PeerProgress {
     /** A site's delay is ignored when its last report is older than this. */
     private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** What a site reports before its first current lease: its queue stems from its downtime, not from the load. */
+    private static final long CATCHING_UP_DELAY_NANOS = -1;
+
     private final int siteId;
+    private final BooleanSupplier isLeaseCurrent;
     private final Store store;
     private final Cluster cluster;
     private final AtomicLongArray appliedSeqnoBySite = new AtomicLongArray(ReplicaTable.MAX_REPLICA_ID + 1);
@@ -39,8 +44,10 @@ public final class PeerProgress {
     private final ArrayDeque<Long> reportedSeqnos = new ArrayDeque<>();
 
     private long nextReportNanos;
+    private boolean hasCaughtUp;
 
-    public PeerProgress(int siteId, Store store, Cluster cluster, Scheduler scheduler) {
+    public PeerProgress(int siteId, Store store, Cluster cluster, Scheduler scheduler, BooleanSupplier isLeaseCurrent) {
+        this.isLeaseCurrent = isLeaseCurrent;
         this.siteId = siteId;
         this.store = store;
         this.cluster = cluster;
@@ -60,18 +67,21 @@ public final class PeerProgress {
 
     /** Sets the delay that this site reports. */
     public void setLocalDelay(long delayNanos, long nowNanos) {
-        delayNanosBySite[siteId] = delayNanos;
+        hasCaughtUp |= isLeaseCurrent.getAsBoolean();
+        delayNanosBySite[siteId] = hasCaughtUp ? delayNanos : CATCHING_UP_DELAY_NANOS;
         reportNanosBySite[siteId] = nowNanos;
     }
 
     /**
      * Returns the delay of the slowest site of the fastest majority of the sites that report. Failed sites do not count:
-     * otherwise four failures would hold the cluster to the pace of any survivor that is still catching up.
+     * otherwise four failures would hold the cluster to the pace of any survivor that lags. Nor do sites that are
+     * catching up after a start, which can be a majority after a power loss.
      */
     public long getMajorityDelayNanos(long nowNanos) {
         long[] delaysNanos = cluster.getSites().stream()
                 .filter(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
                 .mapToLong(site -> delayNanosBySite[site.id()])
+                .filter(delayNanos -> delayNanos != CATCHING_UP_DELAY_NANOS)
                 .sorted()
                 .toArray();
         return delaysNanos.length == 0 ? 0 : delaysNanos[delaysNanos.length / 2];
