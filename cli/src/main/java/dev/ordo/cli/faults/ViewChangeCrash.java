@@ -3,6 +3,7 @@ package dev.ordo.cli.faults;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +41,27 @@ final class ViewChangeCrash {
         this.expectedInFlightCount = expectedInFlightCount;
     }
 
+    /** Sites run with a wide congestion window meanwhile. The default would keep most of the burst out of the broadcast. */
     void run() throws IOException, InterruptedException {
+        Map<Path, String> configurations = new TreeMap<>();
+        for (int site : faults.getAllSites()) {
+            Path file = faults.cluster.getSiteDirectory(site).resolve("ordo.conf");
+            String text = Files.readString(file);
+            configurations.put(file, text);
+            Files.writeString(file, text.replaceAll("(?m)^engine\\.initial_window.*$", "") + "\nengine.initial_window = 16MB\n");
+        }
+        ProcessFaults.restartInTurn(faults);
+        try {
+            runBurst();
+        } finally {
+            for (Map.Entry<Path, String> configuration : configurations.entrySet()) {
+                Files.writeString(configuration.getKey(), configuration.getValue());
+            }
+        }
+        ProcessFaults.restartInTurn(faults);
+    }
+
+    private void runBurst() throws IOException, InterruptedException {
         try {
             prepareBursts();
             List<String> unmetConditions = crashTwoSites();
