@@ -48,7 +48,8 @@ final class ViewChangeCrash {
             Path file = faults.cluster.getSiteDirectory(site).resolve("ordo.conf");
             String text = Files.readString(file);
             configurations.put(file, text);
-            Files.writeString(file, text.replaceAll("(?m)^engine\\.initial_window.*$", "") + "\nengine.initial_window = 16MB\n");
+            Files.writeString(
+                    file, text.replaceAll("(?m)^engine\\.initial_window.*$", "") + "\nengine.initial_window = 16MB\n");
         }
         ProcessFaults.restartInTurn(faults);
         try {
