@@ -81,7 +81,7 @@ hit the usual sequencer, also while it is still recovering.
 | Seed 1 | `90c9a74` | 55 | The first check reported 903 refusals and two stalls. All were at the two sites that fault 54 had cut off: the partition began 5.6 s late, and the script that matches the probes' gaps to faults looked only 5 s ahead. With that window, the same history passes. The rail checks and `ordo_verify` passed. One generator exited at its start on a 57P03, so generators ran for 89.5% of the time |
 | Single faults | `d6fdbff` | 18 | All checks passed, but the targets were missed; see below |
 | Seed 2 | `c34d221` | 55 | The first check failed P4 and P5. Each power loss had delayed the later partitions, by 8.6 s in the end, so three had no window and one had a wrong one. With windows matched by shape, 238 refusals and 7 stalls remained, all while a bridge was itself paused and no majority existed. With the rule that a bridge's outage excuses all sites, the history passes. The rail checks and `ordo_verify` passed. Partitions that cut off the sequencer stalled commits for up to 1.8 s |
-| Single faults | `358912d` | 18 | All checks passed. The figures are in [testing](../docs/testing.md#single-faults) |
+| Single faults | `358912d` | 18 | All checks passed. The figures are [below](#single-faults) |
 | Seed 3 | `f49a3f4` | 0 | Void: the faults were never started, and the recorder timed out |
 | Seed 3 | `f49a3f4` | 55 | **Failed**: 462 refusals and a stall of 6.9 s at site 1; see below. All other checks passed |
 | Seed 4 | `f49a3f4` | 55 | All checks passed, with no correction of the windows |
@@ -140,4 +140,60 @@ stalled for 2.3 s at a time. `1b88e11` replaces it.
 With the line that reopens the window removed from `AdmissionControl`, the scenario fails with 288 refusals.
 
 On nine machines, bursts of 120,000 updates/s for 8 s overloaded only the first of three runs, and no update failed after
-any of them. The bursts of 200,000/s are in [testing](../docs/testing.md#other-runs).
+any of them. The bursts of 200,000/s are [below](#other-runs).
+
+## Results on 25 million seats
+
+[The runs at 40 GB](fault-runs-at-full-size.md) came later.
+
+Each site had a virtual machine of 8 cores with the rail workload's delays, and shared it with a generator of its ninth of
+the peak: 20,000 updates and 200,000 reads a second on 25 million seats, with 1,200 update connections a site. A tenth
+machine, 2 to 96 ms from the sites, recorded the history.
+
+### Random faults
+
+A fault came about every 10 s, often while other sites were still recovering: kills, pauses, power loss that drops unsynced
+writes at one or all sites, partitions of seven shapes, empty and old disks, disks capped at 10 operations a second, packet
+loss, and clock jumps of up to an hour. Some hit a view change, a state transfer or a schema change.
+
+| At `f49a3f4` | Seed 3 | Seed 4 |
+| --- | --- | --- |
+| Faults; seconds | 55; 576 | 55; 568 |
+| Updates offered a second; a machine's generator stops with its power | 19,115 | 19,046 |
+| Updates failed a second, at the sites that were down too | 2,235 | 1,842 |
+| Reads answered a second | 153,183 | 162,134 |
+| Attempts in the history | 303,805 | 315,757 |
+| Checks of P1 to P3 and P5; rail checks at each site; `ordo_verify` | Passed | Passed |
+| Checks of P4 | Failed at one site; see below | Passed |
+| Longest stall; longest answer | 1.7 s; 1.7 s, apart from that site | 2.4 s; 2.4 s |
+| Longest time from a fault's end to the site's first commit | 35 s | 24 s |
+
+In seed 3, a partition left one site only a link to a site that was dead and then rejoining. The schedule counted it as
+connected, so its 462 refusals and its stall of 6.9 s failed the checks. It served again 2.7 s after the partition's end.
+The history passes under the rule that such a site is unavailable when its only peer is, which was added afterwards.
+
+### Single faults
+
+Each ran three times at the peak, at `358912d`. The figure is the update p99 of the worst second at the other sites, which
+is 100 to 200 ms without a fault. For kills and partitions, it covers the fault's first 3 s.
+
+| Fault | p99 | Failed updates at the other sites |
+| --- | --- | --- |
+| The sequencer is killed | 758, 762, 770 ms | None |
+| The sequencer is cut off silently | 746, 729, 733 ms | 1,240 to 1,596 refused as overload. In the random runs on `f49a3f4`, none was |
+| One other site is killed | 226, 198, 258 ms | None |
+| Four other sites are killed | 301, 222, 356 ms | None |
+| 0.1, 0.3 and 1% loss on all links, once each | 598, 412, 537 ms; no view change | None |
+| Four busy loops on every machine | 459, 285, 311 ms; no view change | None |
+
+The longest answer took 1.6 s. While the killed sites restarted, single seconds reached a p99 of 1.1 s.
+
+### Other runs
+
+- **Rolling upgrade.** From `d9158f9` to `f49a3f4` at the peak, one site every 28 s. No update failed at the other sites, and
+  all checks passed but `AVAILABILITY`. It counted five answers of 57P01 from a site that was shutting down, because that
+  machine's clock had drifted 256 ms from the recorder's.
+- **Power loss after deployment.** All nine machines lost power 20 s after their directories had been unpacked without a
+  sync. All restarted with every commit.
+- **Overload.** Three bursts of 200,000 updates a second lasted 6 s each, at `358912d`. The last update failed 4 to 6 s
+  after a burst's end, while the generators still had queues of 3 to 5 s. One burst caused a view change.
