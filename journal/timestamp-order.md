@@ -63,3 +63,16 @@ At 428e865, one run of 20 to 40 s each. The hosts took up to 1.4 cores from one 
 
 In the last run one machine was saturated, and five sites had experimental thread or collector settings. The protocol gave the
 coast the 15 ms that the matrix predicts, but the p99 belonged to whichever machine was short of CPU.
+
+[performance.md](../docs/performance.md#timestamp-order) has the alternating runs at 01d252f. With all sites up, the difference is
+within the noise between runs. With the central site down, timestamps gain 18 ms at the median and 23 ms at the p99. The targets,
+a p99 of 118 ms and of 135 ms without the central site, are missed: queueing for CPU adds 40 to 50 ms under either protocol.
+
+## Decision
+
+The sequencer stays the default, and timestamp order is a switch. It is not better overall on these machines, and the loss of any
+site costs a view change. [A run of 59 faults](fault-runs-at-full-size.md) with it kept P1 to P3 and P5, and failed P4, as did
+the sequencer's run.
+
+Not compared: packet loss, a wrong clock, and the stall for each kind of failed site on real machines. The named fault scenarios
+have not run with it, and the simulation's pauses are not drawn from measurements.
