@@ -265,16 +265,11 @@ public final class Broadcast {
     /** Builds a status report, in a few microseconds. */
     public BroadcastStatus getStatus() {
         List<PeerStatus> peerStatuses = new ArrayList<>();
-        long clusterStableSeqno = log.getStableSeqno();
         for (Peer peer : peers.getAll()) {
             // A site with an old log may know none of the sites that can bring it up to date.
             if (SiteSet.contains(log.getRecipientSet(), peer.id)
                     || (peer.isConnected && peer.report.serves(site.id) && delivery.awaitsState())) {
                 peerStatuses.add(peer.getStatus());
-            }
-            if (peer.isConnected) {
-                clusterStableSeqno = Math.max(
-                        clusterStableSeqno, peer.report.stablePosition().seqno());
             }
         }
         return new BroadcastStatus(
@@ -289,7 +284,7 @@ public final class Broadcast {
                 disk.getDurableSeqno(),
                 log.getStableSeqno(),
                 delivery.getAppliedSeqno(),
-                clusterStableSeqno,
+                Math.max(log.getStableSeqno(), peers.getHighestStableSeqno()),
                 submissions.getPendingBytes(),
                 List.copyOf(peerStatuses),
                 log.getRecentViews(),

@@ -135,7 +135,13 @@ final class Election {
 
     /** Returns whether an eligible peer has direct links to a majority. */
     boolean hasWellConnectedPeer() {
+        return hasWellConnectedPeer(0);
+    }
+
+    /** Returns whether such a peer has also applied {@code minAppliedSeqno}. */
+    boolean hasWellConnectedPeer(long minAppliedSeqno) {
         return peers.select(peer -> isAvailable(peer)
+                        && peer.report.appliedSeqno() >= minAppliedSeqno
                         && peer.getStanding().isEligible()
                         && hasDirectMajority(peer.id, peer.report.roundTripMicros()))
                 != SiteSet.EMPTY;

@@ -64,7 +64,8 @@ final class Heartbeats {
                 && !disk.isStalled()
                 && !delivery.awaitsState()
                 && LogPosition.getGeneration(log.getLastView()) == LogPosition.getGeneration(election.getView())
-                && election.hasSufficientLinks();
+                && election.hasSufficientLinks()
+                && !placement.defersToCurrentPeer(delivery.getAppliedSeqno());
     }
 
     Participation getParticipation() {

@@ -63,6 +63,15 @@ final class Peers {
         return select(peer -> site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos());
     }
 
+    /** Returns the highest stable seqno that a connected peer reports, or 0. */
+    long getHighestStableSeqno() {
+        long seqno = 0;
+        for (Peer peer : peers) {
+            seqno = Math.max(seqno, peer.isConnected ? peer.report.stablePosition().seqno() : 0);
+        }
+        return seqno;
+    }
+
     /** Returns the round trips by site id, as in {@link SiteReport#roundTripMicros}. */
     long[] getRoundTripMicros() {
         long[] roundTripMicros = new long[peers.isEmpty() ? 0 : peers.getLast().id + 1];

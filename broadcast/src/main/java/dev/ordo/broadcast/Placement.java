@@ -20,7 +20,7 @@ final class Placement {
     private final Election election;
     private final Sequencer sequencer;
     private long evaluatedNanos;
-    /** The stable seqno at the last evaluation, and at the one before it. */
+    /** The cluster's stable seqno at the last evaluation, and at the one before it. */
     private long sampledStableSeqno;
 
     private long earlierStableSeqno;
@@ -60,6 +60,16 @@ final class Placement {
         return peer.canAck() && peer.ack.view() == election.getView() && peer.ack.seqno() >= earlierStableSeqno;
     }
 
+    /**
+     * Returns whether this site is catching up, which takes its CPU, while a current peer could be the sequencer. Sites defer
+     * only to a higher applied seqno, so one always remains eligible.
+     */
+    boolean defersToCurrentPeer(long appliedSeqno) {
+        return appliedSeqno < earlierStableSeqno
+                && election.getRole() == Role.FOLLOWER
+                && election.hasWellConnectedPeer(earlierStableSeqno);
+    }
+
     /** Returns whether the last evaluation found no clearly better sequencer. */
     boolean isWellPlaced() {
         return wellPlacedNanos >= evaluatedNanos;
@@ -85,7 +95,7 @@ final class Placement {
         if (!site.isRecent(evaluatedNanos)) {
             evaluatedNanos = site.getNowNanos();
             earlierStableSeqno = sampledStableSeqno;
-            sampledStableSeqno = log.getStableSeqno();
+            sampledStableSeqno = Math.max(log.getStableSeqno(), peers.getHighestStableSeqno());
             evaluate();
         }
     }

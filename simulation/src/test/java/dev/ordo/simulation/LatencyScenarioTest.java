@@ -171,6 +171,28 @@ class LatencyScenarioTest {
     }
 
     @Test
+    void givesNoSequencerRoleToSiteThatCatchesUp() {
+        Scenario scenario = Scenario.start(9);
+        scenario.cluster.crash(1, 0);
+        scenario.loop.runFor(2 * SECOND);
+        scenario.cluster.start(1);
+        scenario.cluster.getSite(1).applyStalledUntilNanos = scenario.loop.getNowNanos() + 17 * SECOND;
+        scenario.loop.runFor(13 * SECOND);
+        assertThat(scenario.cluster.findSequencerId()).as("after the placement's wait").isGreaterThan(1);
+
+        scenario.cluster.kill(scenario.cluster.findSequencerId());
+        scenario.loop.runFor(SECOND);
+        assertThat(scenario.cluster.findSequencerId()).as("after an election").isGreaterThan(1);
+
+        SiteProcess sequencer = scenario.cluster.findProcess(scenario.cluster.findSequencerId());
+        sequencer.execute(sequencer.broadcast::prepareShutdown);
+        scenario.loop.runFor(SECOND);
+        assertThat(scenario.cluster.findSequencerId()).as("after a handover").isNotIn(0, 1, sequencer.site.id);
+
+        scenario.waitUntil("site 1 has caught up and has the role", () -> scenario.cluster.findSequencerId() == 1);
+    }
+
+    @Test
     void keepsViewUnderLossAndShortPauses() {
         Scenario scenario = Scenario.start(9);
         scenario.network.retransmissionProbability = 0.01;
