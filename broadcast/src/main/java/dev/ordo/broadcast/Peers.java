@@ -67,7 +67,8 @@ final class Peers {
     long getHighestStableSeqno() {
         long seqno = 0;
         for (Peer peer : peers) {
-            seqno = Math.max(seqno, peer.isConnected ? peer.report.stablePosition().seqno() : 0);
+            seqno = Math.max(
+                    seqno, peer.isConnected ? peer.report.stablePosition().seqno() : 0);
         }
         return seqno;
     }

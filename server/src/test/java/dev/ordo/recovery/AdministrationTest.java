@@ -87,6 +87,37 @@ class AdministrationTest {
     }
 
     @Test
+    void copyOfDivergedDonorDoesNotOutvoteTheCorrectSite() throws Exception {
+        startSites(3);
+        assertThat(verifySites()).containsOnly(Verdict.MATCH);
+        for (int siteId = 1; siteId <= 3; siteId++) {
+            sites.stopSite(siteId);
+        }
+        byte[] wrongKey = {9};
+        ingestRow(2, wrongKey, new byte[] {9});
+        StoreDirectories.deleteRecursively(sites.getConfiguration(3).getDataDirectory());
+
+        // Site 2 is the only possible donor.
+        sites.startSite(2);
+        sites.startSite(3);
+        await().atMost(TestSites.TIMEOUT)
+                .until(() -> Lineage.readOrigin(getDirectories(3).getStore(), 3) == 2);
+        sites.startAll();
+
+        assertThat(verifySites()).containsOnly(Verdict.NO_MAJORITY);
+        List<Integer> wrongSiteIds = new ArrayList<>();
+        for (int siteId = 1; siteId <= 3; siteId++) {
+            sites.stopSite(siteId);
+            assertThat(getDirectories(siteId).isQuarantined()).isFalse();
+            if (StoreFiles.readStore(
+                    getDirectories(siteId).getStore(), store -> store.get(wrongKey, ReadMode.BLOCKING) != null)) {
+                wrongSiteIds.add(siteId);
+            }
+        }
+        assertThat(wrongSiteIds).containsExactly(2, 3);
+    }
+
+    @Test
     void siteWithAnotherDigestIsReplacedOnlyIfTheOthersAgree() throws Exception {
         startSites(3);
         changeDigest(3);

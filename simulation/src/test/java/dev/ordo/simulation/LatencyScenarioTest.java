@@ -178,7 +178,9 @@ class LatencyScenarioTest {
         scenario.cluster.start(1);
         scenario.cluster.getSite(1).applyStalledUntilNanos = scenario.loop.getNowNanos() + 17 * SECOND;
         scenario.loop.runFor(13 * SECOND);
-        assertThat(scenario.cluster.findSequencerId()).as("after the placement's wait").isGreaterThan(1);
+        assertThat(scenario.cluster.findSequencerId())
+                .as("after the placement's wait")
+                .isGreaterThan(1);
 
         scenario.cluster.kill(scenario.cluster.findSequencerId());
         scenario.loop.runFor(SECOND);
