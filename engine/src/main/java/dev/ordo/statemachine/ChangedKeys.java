@@ -17,6 +17,8 @@ public final class ChangedKeys {
     /** The limit on the logged keys that one transaction examines. Past it, its ranges count as changed. */
     static final int MAX_KEY_COUNT = 50_000;
 
+    static final String LIMIT_REASON = "the concurrent changes of the table exceed maxKeyCount=" + MAX_KEY_COUNT;
+
     private record LogSuffix(int storageId, long afterSeqno) {}
 
     private final StoreReader state;

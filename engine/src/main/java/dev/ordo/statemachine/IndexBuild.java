@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The indexes that a transaction has built on its snapshot of one table. {@link IndexCatchUp} completes them.
+ * The indexes and constraints that a transaction has completed on its snapshot of one table. {@link IndexCatchUp} completes them.
  *
- * @param table the encoded argument of {@link dev.ordo.sql.executor.ColumnIndexes}
+ * @param table the encoded argument of {@link dev.ordo.sql.engine.NewMembers}
  * @param changedKeys the rows that differ between the snapshot and the state at validatedSeqno
  */
 public record IndexBuild(byte[] table, long validatedSeqno, List<byte[]> changedKeys) {

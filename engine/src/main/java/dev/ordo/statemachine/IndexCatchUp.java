@@ -3,89 +3,133 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.engine.NewMembers;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.executor.ColumnIndexes;
+import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces, in a transaction's new indexes, the entries of the rows that have changed since its snapshot. */
+/**
+ * Checks the rows that have changed since a transaction's snapshot against its new constraints, and replaces their entries
+ * in its new indexes.
+ */
 public final class IndexCatchUp {
-    /** The limit on the index entries that one transaction computes on the apply thread. */
+    /** The limit on the index entries that one transaction computes on the apply thread. A row counts at least once. */
     public static final int MAX_ENTRY_COUNT = 10_000;
 
     private static final String LIMIT_REASON =
-            "the concurrent changes of a table that it indexes exceed maxEntryCount=" + MAX_ENTRY_COUNT + " or 4 MiB";
+            "the concurrent changes of a table that it alters exceed maxEntryCount=" + MAX_ENTRY_COUNT + " or 4 MiB";
 
     private static final int MAX_BYTE_COUNT = 4 << 20;
 
-    private record ChangedRows(ColumnIndexes indexes, Set<byte[]> keys) {}
+    /** The parent row of a foreign key may be on the disk. */
+    private static final long PARENT_READ_COST = 20_000;
 
+    private record ChangedRows(NewMembers members, Set<byte[]> keys) {}
+
+    private final SqlEngine sqlEngine;
+    private final StoreReader state;
+    private final ReplayContext context;
+    private final BufferedTransaction currentEntries;
     private final Map<Integer, ChangedRows> changedRowsByStorageId = new HashMap<>();
-    private final List<Write> currentEntries = new ArrayList<>();
+    private boolean hasUniqueEntries;
     private long entryCount;
     private long byteCount;
 
-    /** Computes the entries on state. Returns null, or the outcome of commit if that is impossible. */
-    @Nullable
-    Outcome computeEntries(Message.Commit commit, StoreReader state, CatalogStore catalogStore) {
-        byte[] versionKey = CatalogKeys.getVersionKey();
-        if (!Read.ofKey(Read.Kind.VALUE, versionKey).isUnchanged(state, commit.snapshotSeqno(), ReadMode.BLOCKING)) {
-            return new Outcome.Conflict(versionKey, Outcome.Conflict.NOT_REPLAYABLE);
-        }
-        Catalog catalog = catalogStore.load(new BufferedTransaction(state, ReadMode.BLOCKING));
-        ChangedKeys log = new ChangedKeys(state, ReadMode.BLOCKING);
-        for (IndexBuild build : commit.indexBuilds()) {
-            ColumnIndexes indexes = new ColumnIndexes((Table) CatalogCodec.decode(build.table(), catalog));
-            byte[] prefix = indexes.getTablePrefix();
-            Set<byte[]> loggedKeys = log.findKeys(
-                    new Read(Read.Kind.RANGE, prefix, KeyCodec.getPrefixEnd(prefix), 0), build.validatedSeqno());
-            if (loggedKeys == null) {
-                return new Outcome.Conflict(prefix, LIMIT_REASON);
-            }
-            Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-            keys.addAll(loggedKeys);
-            keys.addAll(build.changedKeys());
-            try {
-                if (!tryAddEntries(new ChangedRows(indexes, keys), state)) {
-                    return new Outcome.Conflict(prefix, LIMIT_REASON);
+    IndexCatchUp(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+        this.sqlEngine = sqlEngine;
+        this.state = state;
+        this.context = context;
+        Set<ByteBuffer> parentKeys = new HashSet<>();
+        this.currentEntries = new BufferedTransaction(state, ReadMode.BLOCKING) {
+            @Override
+            protected void recordRead(Read.Kind kind, byte[] key) {
+                if (kind == Read.Kind.PRESENT && parentKeys.add(ByteBuffer.wrap(key))) {
+                    context.chargeCost(PARENT_READ_COST);
                 }
-            } catch (SqlException e) {
-                return new Outcome.Failed(e);
             }
-        }
-        return null;
+        };
     }
 
-    private boolean tryAddEntries(ChangedRows changed, StoreReader state) {
-        List<Integer> storageIds = changed.indexes().getStorageIds();
-        storageIds.forEach(storageId -> changedRowsByStorageId.put(storageId, changed));
-        entryCount += (long) changed.keys().size() * storageIds.size();
+    /** Computes the entries. Returns null, or the outcome of commit if that is impossible or a constraint is violated. */
+    @Nullable
+    Outcome computeEntries(Message.Commit commit, Stream<Write> sentWrites) {
+        byte[] conflictKey = CatalogKeys.getVersionKey();
+        Catalog catalog = sqlEngine.getCatalogStore().load(currentEntries);
+        ChangedKeys log = new ChangedKeys(state, ReadMode.BLOCKING);
+        try {
+            for (IndexBuild build : commit.indexBuilds()) {
+                Table table = (Table) CatalogCodec.decode(build.table(), catalog);
+                conflictKey = TableLayout.encodePrefix(table.storageId());
+                Set<byte[]> loggedKeys = log.findKeys(Read.ofStorage(table.storageId()), build.validatedSeqno());
+                if (loggedKeys == null) {
+                    throw new ReplayContext.Abort(LIMIT_REASON);
+                }
+                Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+                keys.addAll(loggedKeys);
+                keys.addAll(build.changedKeys());
+                String ownerName = catalog.getRole(
+                                catalog.getTable(table.oid()).header().ownerOid())
+                        .name();
+                context.beginStatement(StatementDefinition.Fields.ofRole(ownerName), new long[0]);
+                addRows(new ChangedRows(new NewMembers(sqlEngine, table, currentEntries, context), keys));
+            }
+            if (hasUniqueEntries) {
+                sentWrites.forEach(this::checkUnique);
+            }
+            return null;
+        } catch (ReplayContext.Abort | ReplayDeniedException e) {
+            return new Outcome.Conflict(conflictKey, String.valueOf(e.getMessage()));
+        } catch (SqlException e) {
+            return new Outcome.Failed(e);
+        }
+    }
+
+    private void addRows(ChangedRows changed) {
+        List<Index> indexes = changed.members().getIndexes();
+        for (Index index : indexes) {
+            changedRowsByStorageId.put(index.storageId(), changed);
+            hasUniqueEntries |= index.isUnique() && !changed.keys().isEmpty();
+        }
+        entryCount += (long) changed.keys().size() * Math.max(1, indexes.size());
         for (byte[] key : changed.keys()) {
             VersionedValue row = state.get(key, ReadMode.BLOCKING);
             byteCount += row == null ? 0 : row.value().length;
-            if (entryCount > MAX_ENTRY_COUNT || byteCount > MAX_BYTE_COUNT) {
-                return false;
+            if (entryCount > MAX_ENTRY_COUNT || byteCount + currentEntries.getWriteByteCount() > MAX_BYTE_COUNT) {
+                throw new ReplayContext.Abort(LIMIT_REASON);
             }
             if (row != null) {
-                changed.indexes().encodeEntries(key, row.value(), (entryKey, value) -> {
-                    byteCount += entryKey.length;
-                    currentEntries.add(new Write(entryKey, value, null));
-                });
+                changed.members().addRow(key, row.value());
             }
         }
-        return true;
+    }
+
+    /** Throws 23505 if sent is the entry of an unchanged row, and a changed row has an entry with the same key. */
+    private void checkUnique(Write sent) {
+        if (sent.value() != null && currentEntries.isWritten(sent.key()) && !isOutdated(sent)) {
+            NewMembers members = Objects.requireNonNull(
+                            changedRowsByStorageId.get(TableWatches.getStorageId(sent.key())))
+                    .members();
+            byte[] rowKey = members.decodeRowKey(sent.key(), Objects.requireNonNull(currentEntries.get(sent.key())));
+            currentEntries.append(sent);
+            members.addRow(rowKey, Objects.requireNonNull(currentEntries.get(rowKey)));
+        }
     }
 
     /** Returns whether write, of the transaction, is the index entry of a row that has changed. */
@@ -93,10 +137,10 @@ public final class IndexCatchUp {
         ChangedRows changed = changedRowsByStorageId.get(TableWatches.getStorageId(write.key()));
         return changed != null
                 && write.value() != null
-                && changed.keys().contains(changed.indexes().decodeRowKey(write.key(), write.value()));
+                && changed.keys().contains(changed.members().decodeRowKey(write.key(), write.value()));
     }
 
     List<Write> getCurrentEntries() {
-        return currentEntries;
+        return currentEntries.getWrites(0, currentEntries.getWriteCount());
     }
 }

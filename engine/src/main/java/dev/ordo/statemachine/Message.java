@@ -12,7 +12,8 @@ public sealed interface Message {
      * @param requestKey the result of {@link RequestTable#createRequestKey}, or null
      * @param chunkGroupId with chunkCount, the {@link Chunk} messages that hold its reads and writes instead of steps
      * @param chunkCount 0 unless the transaction is large
-     * @param indexBuilds the new indexes that are completed at its position, instead of certifying their scans
+     * @param indexBuilds the new indexes and constraints that are completed at its position, instead of certifying their scans
+     * @param predicateReads the conditions that are certified instead of the ranges of their scans
      */
     record Commit(
             long snapshotSeqno,
@@ -22,7 +23,8 @@ public sealed interface Message {
             long chunkGroupId,
             int chunkCount,
             CommitGuards guards,
-            List<IndexBuild> indexBuilds)
+            List<IndexBuild> indexBuilds,
+            List<PredicateRead> predicateReads)
             implements Message {
         public Commit(
                 long snapshotSeqno,
@@ -32,7 +34,7 @@ public sealed interface Message {
                 long chunkGroupId,
                 int chunkCount,
                 CommitGuards guards) {
-            this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, guards, List.of());
+            this(snapshotSeqno, timestamp, requestKey, steps, chunkGroupId, chunkCount, guards, List.of(), List.of());
         }
 
         public Commit(

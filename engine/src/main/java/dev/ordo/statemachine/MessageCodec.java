@@ -47,6 +47,7 @@ public final class MessageCodec {
     private static final int HAS_REQUEST_KEY = 1;
     private static final int HAS_GUARDS = 2;
     private static final int HAS_INDEX_BUILDS = 4;
+    private static final int HAS_PREDICATE_READS = 64;
 
     private static final int DECLARE_HEAP = 50;
     private static final int FINALIZE_UPGRADE = 51;
@@ -221,7 +222,8 @@ public final class MessageCodec {
         byte[] requestKey = commit.requestKey();
         out.writeByte((requestKey != null ? HAS_REQUEST_KEY : 0)
                 | (commit.guards().isEmpty() ? 0 : HAS_GUARDS)
-                | (commit.indexBuilds().isEmpty() ? 0 : HAS_INDEX_BUILDS));
+                | (commit.indexBuilds().isEmpty() ? 0 : HAS_INDEX_BUILDS)
+                | (commit.predicateReads().isEmpty() ? 0 : HAS_PREDICATE_READS));
         if (requestKey != null) {
             out.writeSizedBytes(requestKey);
         }
@@ -231,6 +233,10 @@ public final class MessageCodec {
         if (!commit.indexBuilds().isEmpty()) {
             out.writeVarInt(commit.indexBuilds().size());
             commit.indexBuilds().forEach(build -> build.encode(out));
+        }
+        if (!commit.predicateReads().isEmpty()) {
+            out.writeVarInt(commit.predicateReads().size());
+            commit.predicateReads().forEach(read -> read.encode(out));
         }
         out.writeVarInt(commit.chunkCount());
         if (commit.chunkCount() > 0) {
@@ -254,6 +260,11 @@ public final class MessageCodec {
                 : Stream.generate(() -> IndexBuild.decode(in))
                         .limit(in.readVarInt())
                         .toList();
+        List<PredicateRead> predicateReads = (flags & HAS_PREDICATE_READS) == 0
+                ? List.of()
+                : Stream.generate(() -> PredicateRead.decode(in))
+                        .limit(in.readVarInt())
+                        .toList();
         int chunkCount = in.readVarInt();
         long chunkGroupId = chunkCount > 0 ? in.readLong() : 0;
         Step[] steps = new Step[in.readVarInt()];
@@ -268,6 +279,7 @@ public final class MessageCodec {
                 chunkGroupId,
                 chunkCount,
                 guards,
-                indexBuilds);
+                indexBuilds,
+                predicateReads);
     }
 }

@@ -1,8 +1,11 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.IndexLayout;
+import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
@@ -62,6 +65,17 @@ public record Read(
     /** Creates a read of any kind but {@link Kind#RANGE}. */
     public static Read ofKey(Kind kind, byte[] key) {
         return new Read(kind, key, null, 0);
+    }
+
+    /** Creates a read of all keys of a table or index, without a row count. */
+    public static Read ofStorage(int storageId) {
+        byte[] prefix = TableLayout.encodePrefix(storageId);
+        return new Read(Kind.RANGE, prefix, KeyCodec.getPrefixEnd(prefix), 0);
+    }
+
+    /** Returns whether state has the catalog that the snapshot at snapshotSeqno had. */
+    public static boolean isCatalogUnchanged(StoreReader state, long snapshotSeqno, ReadMode mode) {
+        return ofKey(Kind.VALUE, CatalogKeys.getVersionKey()).isUnchanged(state, snapshotSeqno, mode);
     }
 
     /**

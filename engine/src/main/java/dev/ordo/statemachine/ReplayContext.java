@@ -66,6 +66,11 @@ final class ReplayContext implements ExecutionContext {
         effects = SessionEffects.NONE;
     }
 
+    /** Allows rowCount more rows. */
+    void limitRows(int rowCount) {
+        chargedRowCount = (long) Replayer.MAX_ROW_COUNT - rowCount;
+    }
+
     /** Returns the effects of the current statement. */
     SessionEffects getEffects() {
         return effects;

@@ -1,7 +1,7 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
@@ -102,20 +102,19 @@ final class ReplayTransaction extends BufferedTransaction {
 
     /** Omits the rows that failed the condition in the first execution and have not changed. */
     @Override
-    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         Read range = Objects.requireNonNull(step).findFilteredRange();
         if (range == null
                 || !Arrays.equals(range.key(), start)
                 || !Arrays.equals(range.end(), end)
-                || !isCatalogUnchanged()) {
+                || !Read.isCatalogUnchanged(state, commit.snapshotSeqno(), getReadMode())) {
             return scan(start, end, reverse);
         }
         ChangedKeys log = new ChangedKeys(state, getReadMode());
         Set<byte[]> changedKeys = log.findKeys(range, range.validatedSeqno());
         context.chargeCost((log.getExaminedKeyCount() + getWriteCount()) * PASSED_ROW_COST);
         if (changedKeys == null) {
-            throw new ReplayContext.Abort(
-                    "the concurrent changes of the table exceed maxKeyCount=" + ChangedKeys.MAX_KEY_COUNT);
+            throw new ReplayContext.Abort(ChangedKeys.LIMIT_REASON);
         }
         TreeSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         keys.addAll(Objects.requireNonNull(range.candidateKeys()));
@@ -126,11 +125,6 @@ final class ReplayTransaction extends BufferedTransaction {
         NavigableSet<byte[]> keysInRange = keys.subSet(start, true, end, false);
         context.chargeCost(keysInRange.size() * READ_COST);
         return new KeyListCursor(reverse ? keysInRange.descendingIterator() : keysInRange.iterator());
-    }
-
-    private boolean isCatalogUnchanged() {
-        return Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey())
-                .isUnchanged(state, commit.snapshotSeqno(), getReadMode());
     }
 
     /** Returns the rows that exist among the given keys. */

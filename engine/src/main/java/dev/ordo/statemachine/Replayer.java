@@ -280,9 +280,7 @@ public final class Replayer {
             EscrowCapture.Reader escrowReader = escrow == null ? null : escrow.new Reader();
             context.escrowWrites = escrowReader;
             PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
-            if (!fields.matchesTypesOf(statement)) {
-                throw new ReplayContext.Abort("the types of the statement's parameters or results have changed");
-            }
+            fields.checkTypesOf(statement);
             BufferedResult result;
             try (StatementResult source =
                     statement.execute(invocation.decodeParameters(statement), transaction, context)) {

@@ -59,7 +59,7 @@ public final class StateMachine {
         this.locks = new AdvisoryLockTable(writer);
         this.watches = new TableWatches(writer);
         this.transactions =
-                new TransactionProcessor(writer, record, locks, watches, catalogStore, replayer, isOracleEnabled);
+                new TransactionProcessor(writer, record, locks, watches, sqlEngine, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;

@@ -29,8 +29,28 @@ public final class StatementDefinition {
             List<@Nullable SqlType> declaredTypes,
             int[] parameterOids,
             int[] columnOids) {
-        /** Returns whether statement has the parameter and result types that the client was told. */
-        boolean matchesTypesOf(PreparedSql statement) {
+        /** Returns the default settings of a role, for expressions that belong to no statement. */
+        static Fields ofRole(String roleName) {
+            return new Fields(
+                    roleName,
+                    List.of(),
+                    SqlTimeZone.UTC,
+                    IntervalStyle.POSTGRES,
+                    DateOrder.MDY,
+                    "",
+                    List.of(),
+                    new int[0],
+                    new int[0]);
+        }
+
+        /** Aborts the replay unless statement has the parameter and result types that the client was told. */
+        void checkTypesOf(PreparedSql statement) {
+            if (!matchesTypesOf(statement)) {
+                throw new ReplayContext.Abort("the types of the statement's parameters or results have changed");
+            }
+        }
+
+        private boolean matchesTypesOf(PreparedSql statement) {
             List<SqlType> parameterTypes = statement.getParameterTypes();
             if (parameterTypes.size() != parameterOids.length
                     || statement.getColumns().size() != columnOids.length) {

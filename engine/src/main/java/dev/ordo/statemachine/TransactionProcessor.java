@@ -1,11 +1,16 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a delivered transaction and applies its writes: certify, else replay, else abort. */
@@ -14,7 +19,7 @@ final class TransactionProcessor {
     private final ClusterRecord record;
     private final AdvisoryLockTable locks;
     private final TableWatches watches;
-    private final CatalogStore catalogStore;
+    private final SqlEngine sqlEngine;
     private final Certifier certifier;
     private final Replayer replayer;
     private final boolean isOracleEnabled;
@@ -28,14 +33,14 @@ final class TransactionProcessor {
             ClusterRecord record,
             AdvisoryLockTable locks,
             TableWatches watches,
-            CatalogStore catalogStore,
+            SqlEngine sqlEngine,
             Replayer replayer,
             boolean isOracleEnabled) {
         this.writer = writer;
         this.record = record;
         this.locks = locks;
         this.watches = watches;
-        this.catalogStore = catalogStore;
+        this.sqlEngine = sqlEngine;
         this.certifier = new Certifier(writer);
         this.replayer = replayer;
         this.isOracleEnabled = isOracleEnabled;
@@ -52,13 +57,16 @@ final class TransactionProcessor {
         if (refusal == null) {
             refusal = locks.findRefusal(commit.guards().lockTickets());
         }
-        indexCatchUp = commit.indexBuilds().isEmpty() ? null : new IndexCatchUp();
-        Outcome indexFailure = indexCatchUp == null ? null : indexCatchUp.computeEntries(commit, writer, catalogStore);
+        indexCatchUp = null;
+        Outcome failure =
+                commit.indexBuilds().isEmpty() && commit.predicateReads().isEmpty()
+                        ? null
+                        : examineChangedRows(originSiteId, commit);
         Outcome outcome;
         if (refusal != null) {
             outcome = new Outcome.Failed(refusal);
-        } else if (indexFailure != null) {
-            outcome = indexFailure;
+        } else if (failure != null) {
+            outcome = failure;
         } else if (commit.chunkCount() > 0) {
             outcome = processChunks(originSiteId, commit);
         } else {
@@ -78,6 +86,45 @@ final class TransactionProcessor {
         }
         record.digest = Hashes.chain(record.digest, isCommitted ? 1 : 0);
         return outcome;
+    }
+
+    /** Returns null, or the outcome of commit if a changed row matches its predicates or violates its new constraints. */
+    private @Nullable Outcome examineChangedRows(int originSiteId, Message.Commit commit) {
+        if (!Read.isCatalogUnchanged(writer, commit.snapshotSeqno(), ReadMode.BLOCKING)) {
+            return new Outcome.Conflict(CatalogKeys.getVersionKey(), Outcome.Conflict.NOT_REPLAYABLE);
+        }
+        budget.beginReplay();
+        ReplayContext context = new ReplayContext(commit.timestamp(), record.getClusterVersion(), budget);
+        for (PredicateRead read : commit.predicateReads()) {
+            Outcome conflict = read.findConflict(sqlEngine, writer, context);
+            if (conflict != null) {
+                return conflict;
+            }
+        }
+        if (commit.indexBuilds().isEmpty()
+                || ChunkTable.countChunks(writer, originSiteId, commit) < commit.chunkCount()) {
+            return null;
+        }
+        indexCatchUp = new IndexCatchUp(sqlEngine, writer, context);
+        Outcome failure = indexCatchUp.computeEntries(
+                commit, streamSteps(originSiteId, commit).flatMap(step -> step.writes().stream()));
+        if (!(failure instanceof Outcome.Failed)) {
+            return failure;
+        }
+        // After a change of its reads, the transaction might have repaired the violating row.
+        return streamSteps(originSiteId, commit)
+                .map(step -> certifier.findChangedRead(step.reads(), commit.snapshotSeqno()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(TransactionProcessor::createUnreplayableConflict)
+                .orElse(failure);
+    }
+
+    private Stream<Step> streamSteps(int originSiteId, Message.Commit commit) {
+        return Stream.concat(
+                commit.steps().stream(),
+                IntStream.range(0, commit.chunkCount())
+                        .mapToObj(index -> ChunkTable.readChunk(writer, originSiteId, commit, index)));
     }
 
     private Outcome processSteps(Message.Commit commit) {

@@ -4,6 +4,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
+import dev.ordo.statemachine.StatementDefinition;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ record CapturedStatement(
         QueryResult result,
         EscrowReads.@Nullable Recorder escrowRecorder,
         boolean hasNotices) {
+    StatementDefinition createDefinition() {
+        return StatementDefinition.create(statement, roleName, searchPath, timeZone, intervalStyle, dateOrder);
+    }
+
     boolean hasValue(LongPredicate tagFilter) {
         for (int index = 0; index < capturedValues.length; index += 2) {
             if (tagFilter.test(capturedValues[index])) {

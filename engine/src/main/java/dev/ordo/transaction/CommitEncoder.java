@@ -4,6 +4,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.EscrowCapture;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Message;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a recorded transaction into the steps or chunks of its messages. Thread-safe. */
@@ -83,9 +85,9 @@ final class CommitEncoder {
 
     /** Returns the whole transaction as one step for plain certification, with reads and writes in key order. */
     static Step createPlainStep(RecordingTransaction transaction) {
-        List<Read> reads = new ArrayList<>(transaction.getReads());
+        List<Read> reads = transaction.listReadsExcept(transaction.memberScans.findExemptReads());
         reads.removeIf(read -> read.kind() == Read.Kind.OWN_WRITE || read.kind() == Read.Kind.OWN_PRESENT);
-        transaction.memberScans.removeExemptScans(reads);
+
         reads.sort(READ_ORDER);
         return new Step(null, dropRepeatedReads(reads), transaction.getNetWrites());
     }
@@ -132,13 +134,7 @@ final class CommitEncoder {
             return null; // The digest does not cover what the notices have shown.
         }
         PreparedSql statement = captured.statement();
-        StatementDefinition definition = StatementDefinition.create(
-                statement,
-                captured.roleName(),
-                captured.searchPath(),
-                captured.timeZone(),
-                captured.intervalStyle(),
-                captured.dateOrder());
+        StatementDefinition definition = captured.createDefinition();
         if (definition.getByteCount() > MAX_INVOCATION_BYTES) {
             return null;
         }
@@ -160,6 +156,26 @@ final class CommitEncoder {
                 isReceived && !result.rows().isEmpty(),
                 hasUnrecordedReads,
                 escrow);
+    }
+
+    /** Returns the inputs that a condition without volatile functions can use, or null if they are too large. */
+    static @Nullable Invocation createPredicateInvocation(CapturedStatement captured) {
+        long[] values = captured.capturedValues();
+        long[] stableValues = IntStream.range(0, values.length)
+                .filter(index -> values[index & ~1] == CapturedValues.STATEMENT_TIMESTAMP
+                        || values[index & ~1] == CapturedValues.SETTING)
+                .mapToLong(index -> values[index])
+                .toArray();
+        Invocation invocation = new Invocation(
+                0,
+                captured.createDefinition(),
+                Invocation.encodeParameters(captured.statement(), captured.parameters()),
+                stableValues,
+                null,
+                false,
+                false,
+                null);
+        return invocation.getByteCount() <= MAX_INVOCATION_BYTES ? invocation : null;
     }
 
     private void countInlineUse(StatementDefinition definition) {

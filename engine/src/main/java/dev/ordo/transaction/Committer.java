@@ -12,6 +12,7 @@ import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.PredicateRead;
 import dev.ordo.statemachine.Step;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,9 @@ final class Committer {
         if (transaction.hasStructuralWrites()) {
             transaction.catalogReads.invalidateDependents();
         }
+        RangeValidation ranges =
+                RangeValidation.isNeeded(site, transaction) ? new RangeValidation(site, transaction) : null;
+        List<PredicateRead> predicateReads = transaction.filteredScans.createPredicateReads(transactionTimestamp);
         List<IndexBuild> indexBuilds =
                 transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
         List<Step> steps = List.of();
@@ -56,7 +60,7 @@ final class Committer {
         if (transaction.isLarge()) {
             site.heapLimit.checkTransactionSize(transaction);
             chunks = CommitEncoder.encodeChunks(
-                    refineReads(List.of(CommitEncoder.createPlainStep(transaction)), transaction)
+                    refineReads(List.of(CommitEncoder.createPlainStep(transaction)), transaction, ranges)
                             .getFirst());
 
             transaction.discardReadsAndWrites();
@@ -65,7 +69,7 @@ final class Committer {
         } else {
             steps = List.of(CommitEncoder.createPlainStep(transaction));
         }
-        steps = refineReads(steps, transaction);
+        steps = refineReads(steps, transaction, ranges);
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(
                 transaction.getSnapshotSeqno(),
@@ -75,7 +79,8 @@ final class Committer {
                 chunkGroupId,
                 chunks.size(),
                 guards,
-                indexBuilds);
+                indexBuilds,
+                predicateReads);
         PendingCommit pending = new PendingCommit(transaction, connection, gate, message, chunks);
         if (pending.hasPendingWrites) {
             Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
@@ -98,11 +103,10 @@ final class Committer {
         return pending.future;
     }
 
-    private List<Step> refineReads(List<Step> steps, RecordingTransaction transaction) {
+    private static List<Step> refineReads(
+            List<Step> steps, RecordingTransaction transaction, @Nullable RangeValidation ranges) {
         List<Step> narrowed = transaction.catalogReads.narrowSteps(steps);
-        return RangeValidation.isNeeded(site, transaction)
-                ? new RangeValidation(site, transaction).validateSteps(narrowed)
-                : narrowed;
+        return ranges != null ? ranges.validateSteps(narrowed) : narrowed;
     }
 
     /** A transaction between its admission and its answer. */

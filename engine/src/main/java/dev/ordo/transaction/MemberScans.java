@@ -2,11 +2,12 @@ package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.engine.NewMembers;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.ColumnIndexes;
 import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.statemachine.IndexBuild;
@@ -14,26 +15,36 @@ import dev.ordo.statemachine.IndexCatchUp;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
- * A transaction's scans that only build an index or validate a foreign key. Where no concurrent row can violate the new
- * definition, they leave the read set, so that a migration commits on a table that is being written.
+ * A transaction's scans that only build an index or validate a constraint. They leave the read set, and the commit checks and
+ * indexes the rows that have changed instead, so that a migration commits on a table that is being written.
  */
 final class MemberScans {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
-    private record Scan(int memberOid, Read range) {}
+    /** The reads in {@code [readStart, readEnd)}: the absent keys of a new unique index, and the table. */
+    private record Scan(int memberOid, int readStart, int readEnd) {
+        boolean isMemberOf(Table table) {
+            return memberOid > 0
+                    ? table.findMember(memberOid) != null
+                    : table.columns().stream().anyMatch(column -> column.id() == -memberOid && column.notNull());
+        }
+    }
 
     private final SiteServices site;
     private final RecordingTransaction transaction;
@@ -51,12 +62,18 @@ final class MemberScans {
     void addLastRead(int tableOid, int memberOid) {
         if (transaction.isRecording()
                 && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION) {
-            Read scan = transaction.getReads().getLast();
+            List<Read> reads = transaction.getReads();
             // An empty table is not in use, and its watch would cost a commit latency.
-            if (scan.rowCount() > 0) {
+            if (reads.getLast().rowCount() > 0) {
+                int readStart = reads.size() - 1;
+                if (loadCurrentCatalog().getTable(tableOid).findMember(memberOid) instanceof Index index) {
+                    while (TableWatches.getStorageId(reads.get(readStart - 1).key()) == index.storageId()) {
+                        readStart--;
+                    }
+                }
                 scansByTableOid
                         .computeIfAbsent(tableOid, _ -> new ArrayList<>())
-                        .add(new Scan(memberOid, scan));
+                        .add(new Scan(memberOid, readStart, reads.size()));
             }
         }
     }
@@ -71,13 +88,18 @@ final class MemberScans {
         return listIndexedTables().stream().map(Table::storageId).toList();
     }
 
-    /** Removes the scans that need no certification from reads. */
-    @SuppressWarnings("ReferenceEquality") // Another scan of the same range stays.
-    void removeExemptScans(List<Read> reads) {
-        for (Table table : listExemptTables()) {
-            Objects.requireNonNull(scansByTableOid.get(table.oid()))
-                    .forEach(scan -> reads.removeIf(read -> read == scan.range()));
+    /** Returns the indexes, in the transaction's reads, of those that need no certification. */
+    BitSet findExemptReads() {
+        return collectReadIndexes(listExemptTables().stream().map(Table::oid).toList());
+    }
+
+    private BitSet collectReadIndexes(Collection<Integer> tableOids) {
+        BitSet indexes = new BitSet();
+        for (int oid : tableOids) {
+            Objects.requireNonNull(scansByTableOid.get(oid))
+                    .forEach(scan -> indexes.set(scan.readStart(), scan.readEnd()));
         }
+        return indexes;
     }
 
     /** Compares each indexed table with its latest state. Throws 40001 if too many rows differ. */
@@ -97,7 +119,7 @@ final class MemberScans {
                                     SqlState.SERIALIZATION_FAILURE,
                                     "could not serialize access: the concurrent changes of %s exceed maxRowCount=%d or maxKeyBytes=%d"
                                             .formatted(table.name(), IndexCatchUp.MAX_ENTRY_COUNT, MAX_MESSAGE_BYTES))
-                            .withHint("Create the index outside a transaction block.");
+                            .withHint("Add the index or constraint outside a transaction block.");
                 }
                 builds.add(build);
             }
@@ -107,7 +129,7 @@ final class MemberScans {
 
     private List<Table> listIndexedTables() {
         return listExemptTables().stream()
-                .filter(table -> !table.indexes().stream().allMatch(table::isClustered))
+                .filter(table -> !NewMembers.isEmpty(table))
                 .toList();
     }
 
@@ -117,36 +139,45 @@ final class MemberScans {
         }
         Catalog before = transaction.loadCommittedCatalog();
         transaction.setReadMode(ReadMode.BLOCKING);
-        Catalog after = site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
-        Set<Integer> writtenStorageIds = transaction.getWrites(0, transaction.getWriteCount()).stream()
-                .map(write -> TableWatches.getStorageId(write.key()))
-                .collect(Collectors.toSet());
-        // A read through a new index sees only the snapshot's rows, and only the table's scan certifies that.
-        Set<Integer> readStorageIds = transaction.getReads().stream()
-                .map(read -> TableWatches.getStorageId(read.key()))
-                .collect(Collectors.toSet());
-        List<Table> tables = new ArrayList<>();
-        for (int oid : scansByTableOid.keySet()) {
-            Table table =
-                    before.findObject(oid) instanceof Table oldTable && after.findObject(oid) instanceof Table newTable
-                            ? ColumnIndexes.selectNewIndexes(oldTable, newTable)
-                            : null;
-            // The other sites decode the table with the types that they have before the commit.
-            if (table != null
-                    && Objects.requireNonNull(scansByTableOid.get(oid)).stream()
-                            .allMatch(scan -> after.getTable(oid).findMember(scan.memberOid()) != null)
-                    && !writtenStorageIds.contains(table.storageId())
-                    && table.indexes().stream()
-                            .allMatch(index -> table.isClustered(index) || !readStorageIds.contains(index.storageId()))
-                    && table.columns().stream()
-                            .map(column ->
-                                    column.type().isArray() ? column.type().elementType() : column.type())
-                            .allMatch(type ->
-                                    Objects.equals(before.findObject(type.oid()), after.findObject(type.oid())))) {
-                tables.add(table);
+        Catalog after = loadCurrentCatalog();
+        Set<Integer> writtenStorageIds = new HashSet<>();
+        // A read through a new index sees only the snapshot's rows, and only the table's scan certifies that. A key
+        // that
+        // was deleted from it again may have been the duplicate of a concurrent row.
+        Set<Integer> usedStorageIds = new HashSet<>();
+        for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
+            int storageId = TableWatches.getStorageId(write.key());
+            writtenStorageIds.add(storageId);
+            if (write.value() == null) {
+                usedStorageIds.add(storageId);
             }
         }
+        transaction
+                .listReadsExcept(collectReadIndexes(scansByTableOid.keySet()))
+                .forEach(read -> usedStorageIds.add(TableWatches.getStorageId(read.key())));
+        List<Table> tables = new ArrayList<>();
+        scansByTableOid.forEach((oid, scans) -> {
+            Table table = NewMembers.selectMembers(
+                    site.sqlEngine,
+                    oid,
+                    before,
+                    ForwardingTransaction.withUnrecordedReads(transaction),
+                    site.createSystemContext());
+            if (table != null
+                    && scans.stream().allMatch(scan -> scan.isMemberOf(after.getTable(oid)))
+                    && table.indexes().stream()
+                            .allMatch(index -> table.isClustered(index) || !usedStorageIds.contains(index.storageId()))
+                    && table.foreignKeys().stream()
+                            .noneMatch(key -> writtenStorageIds.contains(
+                                    before.getTable(key.referencedTableOid()).storageId()))) {
+                tables.add(table);
+            }
+        });
         return tables;
+    }
+
+    private Catalog loadCurrentCatalog() {
+        return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
     }
 
     private List<byte[]> listChangedKeys(Table table, Snapshot latest) {

@@ -196,9 +196,11 @@ final class OriginContext implements ExecutionContext {
             // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
             replayObstacle = "it may contain a password";
         }
-        if (replayObstacle != null) {
-            return null;
-        }
+        return replayObstacle != null ? null : captureInputs(statement, parameters, result);
+    }
+
+    /** As {@link #captureStatement}, whether or not the statement can be replayed. */
+    CapturedStatement captureInputs(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         long[] values = capturedLength == 0 ? NO_VALUES : Arrays.copyOf(capturedValues, capturedLength);
         return new CapturedStatement(
                 statement,

@@ -46,6 +46,7 @@ final class RangeValidation {
         }
         rowCounts.remove(-1);
         storageIds.addAll(transaction.memberScans.listStorageIds());
+        storageIds.addAll(transaction.filteredScans.listStorageIds());
         long scannedRowCount = 0;
         for (Map.Entry<Integer, Long> entry : rowCounts.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
@@ -58,7 +59,9 @@ final class RangeValidation {
     }
 
     static boolean isNeeded(SiteServices site, RecordingTransaction transaction) {
-        return (transaction.getRangeRowCount() > MAX_SCANNED_ROW_COUNT || !transaction.memberScans.isEmpty())
+        return (transaction.getRangeRowCount() > MAX_SCANNED_ROW_COUNT
+                        || !transaction.memberScans.isEmpty()
+                        || !transaction.filteredScans.listStorageIds().isEmpty())
                 && transaction.isRecording()
                 && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION;
     }

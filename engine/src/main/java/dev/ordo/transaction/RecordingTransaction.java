@@ -1,21 +1,24 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The origin's view of the keyspace. It records reads and writes by statement, and enforces their limits. */
@@ -34,6 +37,11 @@ final class RecordingTransaction extends BufferedTransaction {
     private static final int LARGE_ELEMENT_COUNT = 10_000;
 
     private static final int LARGE_BYTE_COUNT = 512 << 10;
+    private static final String LARGE_OBSTACLE =
+            "the transaction exceeds maxKeyCount=" + LARGE_ELEMENT_COUNT + " or maxByteCount=" + LARGE_BYTE_COUNT;
+
+    /** A read on which neither certification nor replay depends, because replay never writes the catalog. */
+    private static final Read DROPPED_READ = Read.ofKey(Read.Kind.OWN_WRITE, CatalogKeys.getVersionKey());
 
     /** An estimate of the heap that a read or a write takes besides its key and value. */
     private static final int READ_OVERHEAD_BYTES = 64;
@@ -57,6 +65,7 @@ final class RecordingTransaction extends BufferedTransaction {
     final EscrowReads escrowReads;
     final CatalogReads catalogReads;
     final MemberScans memberScans;
+    final FilteredScans filteredScans;
     final ConflictReport conflictReport = new ConflictReport(this);
 
     private final SiteServices site;
@@ -74,7 +83,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean isSnapshotReleased;
     private boolean hasReadRows;
     private int receivedStepCount;
-    private int matchedKeyCount;
+    private int droppedReadCount;
     private int largestValueBytes;
     private long readByteCount;
     private long rangeRowCount;
@@ -99,6 +108,7 @@ final class RecordingTransaction extends BufferedTransaction {
         this.escrowReads = new EscrowReads(this);
         this.catalogReads = new CatalogReads(site, this);
         this.memberScans = new MemberScans(site, this);
+        this.filteredScans = new FilteredScans(site, this);
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();
         this.isRecording = !isReadOnly;
@@ -171,7 +181,7 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     boolean isLarge() {
-        return reads.size() + getWriteCount() > LARGE_ELEMENT_COUNT
+        return reads.size() - droppedReadCount + getWriteCount() > LARGE_ELEMENT_COUNT
                 || readByteCount + getWriteByteCount() > LARGE_BYTE_COUNT;
     }
 
@@ -180,6 +190,16 @@ final class RecordingTransaction extends BufferedTransaction {
             throw readSetOverflow;
         }
         return reads;
+    }
+
+    List<Read> listReadsExcept(BitSet omittedIndexes) {
+        List<Read> kept = new ArrayList<>(getReads().size());
+        for (int index = omittedIndexes.nextClearBit(0);
+                index < reads.size();
+                index = omittedIndexes.nextClearBit(index + 1)) {
+            kept.add(reads.get(index));
+        }
+        return kept;
     }
 
     /** Returns the number of stored rows in all recorded ranges. */
@@ -249,6 +269,7 @@ final class RecordingTransaction extends BufferedTransaction {
         statementClaimStart = claimedKeys.size();
         hasUnrecordedReads = false;
         rejectedRowCount = 0;
+        filteredScans.beginStatement();
         hasOutdatedCandidates = false;
     }
 
@@ -301,14 +322,14 @@ final class RecordingTransaction extends BufferedTransaction {
         steps.subList(stepCount, steps.size()).clear();
         escrowReads.rollbackToStep(stepCount);
         memberScans.clear();
+        filteredScans.rollbackToStep(stepCount);
         receivedStepCount = Math.min(receivedStepCount, stepCount);
         endStep(null, "it was rolled back to a savepoint");
     }
 
     /** Frees the read and write sets once they are encoded, because applying them takes as much memory again. */
     void discardReadsAndWrites() {
-        disableReplay(
-                "the transaction exceeds maxKeyCount=" + LARGE_ELEMENT_COUNT + " or maxByteCount=" + LARGE_BYTE_COUNT);
+        disableReplay(LARGE_OBSTACLE);
         reads.clear();
         steps.clear();
         rollbackToSavepoint(0);
@@ -336,25 +357,39 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     @Override
-    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
-        KeyValueCursor rows = scan(start, end, reverse);
-        return isRecording
-                        && replayObstacle == null
-                        && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
-                ? new MatchRecordingCursor(rows, this::attachMatches)
-                : rows;
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
+        KeyValueCursor entries = scan(start, end, reverse);
+        return isRecording && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
+                ? filteredScans.recordScan(entries, filter)
+                : entries;
     }
 
     /** Attaches matchedKeys to the range that has just been recorded. */
-    private void attachMatches(List<byte[]> matchedKeys) {
-        if (isRecording
-                && reads.getLast().rowCount() > matchedKeys.size()
-                && matchedKeyCount + matchedKeys.size() <= Replayer.MAX_ROW_COUNT) {
-            Read range = reads.removeLast();
-            reads.add(new Read(range.kind(), range.key(), range.end(), range.rowCount(), 0, matchedKeys));
-            matchedKeyCount += matchedKeys.size();
-            rejectedRowCount = range.rowCount() - matchedKeys.size();
+    void attachCandidates(List<byte[]> matchedKeys) {
+        Read range = reads.removeLast();
+        reads.add(new Read(range.kind(), range.key(), range.end(), range.rowCount(), 0, matchedKeys));
+        rejectedRowCount = range.rowCount() - matchedKeys.size();
+    }
+
+    /**
+     * Drops the reads at droppedIndexes from a step, which is then never replayed, and certifies addedReads as a new last step. All other
+     * reads keep their indexes.
+     */
+    void replaceReads(int stepIndex, BitSet droppedIndexes, List<Read> addedReads) {
+        if (isLarge()) {
+            disableReplay(LARGE_OBSTACLE);
         }
+        droppedIndexes.stream().forEach(index -> {
+            Read dropped = reads.set(index, DROPPED_READ);
+            rangeRowCount -= dropped.rowCount();
+            readByteCount -= dropped.getByteCount();
+        });
+        droppedReadCount += droppedIndexes.cardinality();
+        StepEnd step = steps.get(stepIndex);
+        String obstacle = Objects.requireNonNullElse(step.replayObstacle(), "it scans too many rows");
+        steps.set(stepIndex, new StepEnd(step.readEnd(), step.writeEnd(), null, obstacle, step.hasUnrecordedReads()));
+        addedReads.forEach(this::addRead);
+        endStep(null, obstacle);
     }
 
     @Override

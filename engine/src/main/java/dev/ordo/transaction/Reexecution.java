@@ -1,7 +1,6 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.CapturedValues;
@@ -52,8 +51,7 @@ final class Reexecution {
             return false;
         }
         try (Snapshot latest = site.store.acquireSnapshot()) {
-            return !Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey())
-                    .isUnchanged(latest, transaction.getSnapshotSeqno(), mode);
+            return !Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), mode);
         }
     }
 

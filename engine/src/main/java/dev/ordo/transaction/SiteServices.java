@@ -142,12 +142,17 @@ final class SiteServices {
         }
     }
 
-    /** Describes key by the latest catalog, without the privileges or settings of any client. */
+    /** Returns a context without the privileges or settings of any client. */
+    OriginContext createSystemContext() {
+        return new OriginContext(new Connection(this, SystemClient.INSTANCE));
+    }
+
+    /** Describes key by the latest catalog. */
     KeyDescription describeKey(byte[] key) {
         if (CatalogKeys.isVersionKey(key)) {
             return new KeyDescription("pg_catalog", "(schema version)", 0);
         }
-        OriginContext context = new OriginContext(new Connection(this, SystemClient.INSTANCE));
+        OriginContext context = createSystemContext();
         return readLatest(ReadMode.BLOCKING, transaction -> sqlEngine.describeKey(key, transaction, context));
     }
 

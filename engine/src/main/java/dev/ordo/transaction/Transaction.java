@@ -245,6 +245,7 @@ public final class Transaction {
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
         CapturedStatement captured =
                 current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
+        current.filteredScans.endStatement(statement, () -> context.captureInputs(statement, parameters, result));
         current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
         if ((captured == null || context.isDenied()) && current.isRecording() && current.isReplayable()) {
             current.conflictReport.addUnreplayableStatement(statement);

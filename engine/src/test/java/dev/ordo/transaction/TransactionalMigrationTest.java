@@ -4,9 +4,11 @@ import static dev.ordo.transaction.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration in one transaction, on a table that another site writes meanwhile. */
@@ -50,22 +52,62 @@ class TransactionalMigrationTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE orders ADD UNIQUE (code)                    | 7    | 23505
+            CREATE UNIQUE INDEX ON orders (abs(code)) WHERE id > 0  | -7   | 23505
+            ALTER TABLE orders ADD FOREIGN KEY (code) REFERENCES vouchers | 11 | 23503
+            ALTER TABLE orders ADD CHECK (code > 0)                 | 0    | 23514
+            ALTER TABLE orders ALTER code SET NOT NULL              | NULL | 23502
+            """)
+    void checksConcurrentRowsAgainstItsConstraints(String statement, String invalidCode, String expectedState) {
+        createTables(8);
+        String invalidInsert = "INSERT INTO orders VALUES (20, " + invalidCode + ")";
+        for (boolean isInFlight : List.of(false, true)) {
+            migrator.execute(statement);
+            CompletableFuture<Long> commit = isInFlight ? migrator.startCommit() : null;
+            seller.run(invalidInsert);
+            assertThat(catchError(() -> cluster.await(isInFlight ? commit : migrator.startCommit()))
+                            .code())
+                    .isEqualTo(expectedState);
+            seller.run("DELETE FROM orders WHERE id = 20");
+            cluster.settle();
+        }
+
+        migrator.execute(statement);
+        seller.run("UPDATE orders SET code = 9 WHERE id = 1");
+        CompletableFuture<Long> commit = migrator.startCommit();
+        seller.run("INSERT INTO orders VALUES (21, 1)");
+        cluster.await(commit);
+        cluster.settle();
+        assertThat(seller.run("SELECT id FROM orders WHERE code = 1")).containsExactly("21");
+        assertThat(catchError(() -> seller.run(invalidInsert)).code()).isEqualTo(expectedState);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(-1, 11000)", "(-1, -5), (-2, -5)"})
+    void findsConcurrentDuplicatesOfAnIndexInChunks(String rows) {
+        createTables(12_000);
+        migrator.execute("CREATE UNIQUE INDEX ON orders (code)");
+        seller.run("INSERT INTO orders VALUES " + rows);
+
+        assertThat(catchError(migrator::commit).code()).isEqualTo("23505");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
-                "CREATE UNIQUE INDEX ON orders (code)",
-                "CREATE INDEX ON orders (abs(code))",
-                "ALTER TABLE orders ADD FOREIGN KEY (code) REFERENCES vouchers",
-                "ALTER TABLE orders ADD voucher_id int DEFAULT 1 REFERENCES vouchers",
-                "ALTER TABLE orders ADD CHECK (code > 0)",
-                "ALTER TABLE orders ALTER code SET NOT NULL",
+                "CREATE FUNCTION is_valid(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0'; ALTER TABLE orders ADD CHECK (is_valid(code))",
+                "ALTER TABLE orders ADD CONSTRAINT positive CHECK (code > 0); ALTER TABLE orders DROP CONSTRAINT positive",
+                "ALTER TABLE orders ADD UNIQUE (code); DELETE FROM orders WHERE id = 9",
+                "INSERT INTO vouchers VALUES (-3), (-4); ALTER TABLE orders ADD FOREIGN KEY (code) REFERENCES vouchers",
                 "SELECT count(note) FROM orders",
                 "SELECT count(*) FROM orders WHERE code = -3",
-                "UPDATE orders SET code = 0 WHERE id = 9"
+                "UPDATE orders SET note = 'x' WHERE id = 4"
             })
     void conflictsIfItsOutcomeCouldDependOnTheChangedRows(String statement) {
         createTables(10);
         migrator.execute("CREATE INDEX ON orders (code)");
-        migrator.execute(statement);
+        List.of(statement.split(";")).forEach(migrator::execute);
         changeOrders(3);
 
         assertThat(catchError(migrator::commit).code()).isEqualTo("40001");

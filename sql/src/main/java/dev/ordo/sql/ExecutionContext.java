@@ -94,6 +94,10 @@ public interface ExecutionContext extends FunctionContext {
     /** Reports that the result may depend on any object of the catalog, and not only on those that the statement uses. */
     default void reportCatalogRead() {}
 
-    /** Reports that the last read was a scan of the whole table, only to build an index or to validate a foreign key. */
+    /**
+     * Reports that the last read was a scan of the whole table, only to build an index or to validate a constraint.
+     *
+     * @param memberOid for NOT NULL, the negated id of the column
+     */
     default void reportMemberScan(int tableOid, int memberOid) {}
 }

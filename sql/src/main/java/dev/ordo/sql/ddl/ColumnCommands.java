@@ -265,6 +265,7 @@ final class ColumnCommands {
         Index primaryKey = table.findPrimaryKey();
         if (notNull && !column.notNull()) {
             new RowValidator(context, table).requireNotNull(column).checkAllRows();
+            context.execution.reportMemberScan(table.oid(), -column.id());
         } else if (!notNull && column.identity() != Identity.NONE) {
             throw new SqlException(SqlState.SYNTAX_ERROR, describe(table, column) + " is an identity column");
         } else if (!notNull && primaryKey != null && primaryKey.getColumnIds().contains(column.id())) {

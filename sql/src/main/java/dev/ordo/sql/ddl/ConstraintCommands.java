@@ -232,9 +232,7 @@ final class ConstraintCommands {
                 new RowValidator(context, extended).requireCheck(check).checkAllRows();
             case ForeignKey key -> context.support.validateForeignKey(context.getCatalog(), extended, key);
         }
-        if (!(member instanceof CheckConstraint)) {
-            context.execution.reportMemberScan(table.oid(), member.oid());
-        }
+        context.execution.reportMemberScan(table.oid(), member.oid());
         context.editor.put(table.withMember(member.markComplete()));
     }
 

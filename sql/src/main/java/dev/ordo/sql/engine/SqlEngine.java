@@ -5,6 +5,9 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.TableConstraint.Deferrability;
@@ -62,6 +65,30 @@ public final class SqlEngine {
             KeyValueTransaction transaction,
             ExecutionContext context) {
         return plans.getStatement(text, declaredTypes, createExecution(transaction, context));
+    }
+
+    /** Returns the query or modification that statement is, or from which it fills a new table. Otherwise returns null. */
+    public static @Nullable DmlStatement findDml(PreparedSql statement) {
+        return switch (statement.getStatement()) {
+            case DmlStatement dml -> dml;
+            case DdlStatement.CreateTableAs create -> create.query();
+            default -> null;
+        };
+    }
+
+    /** Executes the result of {@link #findDml}, which must not be null. */
+    public StatementResult executeDml(
+            PreparedSql statement,
+            @Nullable Object[] parameters,
+            KeyValueTransaction transaction,
+            ExecutionContext context) {
+        if (!statement.isDdl()) {
+            return statement.execute(parameters, transaction, context);
+        }
+        Execution execution = createExecution(transaction, context);
+        return createPlanner(execution)
+                .planDml(Objects.requireNonNull(findDml(statement)))
+                .execute(parameters, execution);
     }
 
     /** Opens an inserter for columnNames of table, or for all of its columns if the list is empty. */

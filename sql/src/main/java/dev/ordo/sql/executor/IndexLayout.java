@@ -105,7 +105,7 @@ public final class IndexLayout {
     }
 
     /** Returns the key of the row that an entry of a secondary index refers to. */
-    static byte[] decodeRowKey(byte[] tablePrefix, byte[] entryKey, byte[] entryValue) {
+    public static byte[] decodeRowKey(byte[] tablePrefix, byte[] entryKey, byte[] entryValue) {
         boolean isInValue = entryValue[0] == 0;
         byte[] source = isInValue ? entryValue : entryKey;
         int locatorLength = isInValue ? entryValue.length - 1 : new ByteReader(entryValue).readVarInt();

@@ -2,8 +2,10 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.replay.ValueCosts;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -30,6 +32,14 @@ public final class TableScan implements Operator {
      */
     public record Mode(boolean isPoint, boolean isReverse, boolean isRecorded) {}
 
+    /**
+     * All that decides whether a stored row is returned.
+     *
+     * @param conjuncts the index conditions and the filters
+     * @param columns the id, the type and the missing value of each column that they read
+     */
+    public record Condition(int storageId, List<Scalar> conjuncts, List<Column> columns) {}
+
     private final Supplier<String> description;
     private final byte[] tablePrefix;
     private final KeyRanges ranges;
@@ -38,6 +48,7 @@ public final class TableScan implements Operator {
     private final Scalar[] filters;
     private final boolean isSecondary;
     private final boolean isSingleRange;
+    private final Condition condition;
     private final boolean hasRowLocalFilter;
 
     public TableScan(
@@ -46,7 +57,9 @@ public final class TableScan implements Operator {
             KeyRanges ranges,
             Output output,
             Mode mode,
-            List<Scalar> filters) {
+            List<Scalar> filters,
+            Condition condition) {
+        this.condition = condition;
         this.description = description;
         this.tablePrefix = tablePrefix;
         this.ranges = ranges;
@@ -56,9 +69,9 @@ public final class TableScan implements Operator {
         this.isSecondary = !Arrays.equals(tablePrefix, ranges.prefix());
         this.isSingleRange = ranges.isSingleRange();
         this.hasRowLocalFilter = isSingleRange
-                && !isSecondary
+                && output.rowDecoder != null
                 && !filters.isEmpty()
-                && filters.stream().allMatch(TableScan::isRowLocal);
+                && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
     }
 
     /** Returns whether expression depends on its slots and the statement's inputs alone. */
@@ -96,7 +109,8 @@ public final class TableScan implements Operator {
                 ranges,
                 new Output(null, new TableLayout.KeyDecoder(0, new Index.Key[0], new int[0]), -1),
                 mode,
-                List.of());
+                List.of(),
+                condition);
     }
 
     private boolean readPoint(byte[] key, Frame frame) {
@@ -121,14 +135,18 @@ public final class TableScan implements Operator {
             // The transaction deleted the row after this cursor was opened.
             return false;
         }
-        if (output.rowDecoder.parsesJson()) {
-            frame.execution.chargeCost(ValueCosts.estimateJsonRowCost(rowValue.length));
-        }
-        output.rowDecoder.decode(rowKey, rowValue, frame.slots);
+        decodeRow(output.rowDecoder, rowKey, rowValue, frame);
         if (output.keySlot >= 0) {
             frame.slots[output.keySlot] = rowKey;
         }
         return frame.areAllTrue(filters);
+    }
+
+    private static void decodeRow(TableLayout.Decoder decoder, byte[] rowKey, byte[] rowValue, Frame frame) {
+        if (decoder.parsesJson()) {
+            frame.execution.chargeCost(ValueCosts.estimateJsonRowCost(rowValue.length));
+        }
+        decoder.decode(rowKey, rowValue, frame.slots);
     }
 
     @Override
@@ -136,7 +154,7 @@ public final class TableScan implements Operator {
         return description.get() + (filters.length == 0 ? "" : "\nFilter: " + Operators.joinAll(filters, " AND "));
     }
 
-    private final class RangeCursor implements Cursor {
+    private final class RangeCursor implements Cursor, RowFilter {
         private final Frame frame;
         private final Iterator<byte[]> prefixes;
         private @Nullable KeyValueCursor entries;
@@ -177,11 +195,38 @@ public final class TableScan implements Operator {
                 if (!mode.isRecorded) {
                     entries = frame.reader.scanUnrecorded(start, end, mode.isReverse);
                 } else if (hasRowLocalFilter && frame.execution.takeOutermostScan(TableScan.this)) {
-                    entries = frame.reader.scanFiltered(start, end, mode.isReverse);
+                    entries = frame.reader.scanFiltered(start, end, mode.isReverse, this);
                 } else {
                     entries = frame.reader.scan(start, end, mode.isReverse);
                 }
             }
+        }
+
+        @Override
+        public Object getDefinition() {
+            return condition;
+        }
+
+        @Override
+        public byte[] getTablePrefix() {
+            return tablePrefix;
+        }
+
+        @Override
+        public boolean isSecondary() {
+            return isSecondary;
+        }
+
+        @Override
+        public byte[] decodeRowKey(byte[] entryKey, byte[] entryValue) {
+            return isSecondary ? IndexLayout.decodeRowKey(tablePrefix, entryKey, entryValue) : entryKey;
+        }
+
+        @Override
+        public boolean acceptsRow(byte[] rowKey, byte[] rowValue) {
+            frame.execution.chargeRows(0); // Releases the values that were computed for the previous row.
+            decodeRow(requireNonNull(output.rowDecoder), rowKey, rowValue, frame);
+            return condition.conjuncts.stream().allMatch(conjunct -> conjunct.isTrue(frame));
         }
 
         @Override

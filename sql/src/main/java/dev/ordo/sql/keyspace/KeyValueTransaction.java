@@ -34,11 +34,11 @@ public interface KeyValueTransaction {
     KeyValueCursor scan(byte[] start, byte[] end, boolean reverse);
 
     /**
-     * As {@link #scan}, for a caller that ignores every entry that fails a condition, and calls {@link
-     * KeyValueCursor#markMatch} on the others. The condition depends on the entry and the statement's inputs alone, and a
-     * statement has one such scan at most. Replay may then omit the entries that failed and have not changed.
+     * As {@link #scan}, for a caller that ignores every entry whose row fails filter, and calls {@link
+     * KeyValueCursor#markMatch} on the others. A statement has one such scan at most. A change of a row that fails filter
+     * before and after it need not be a conflict.
      */
-    default KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse) {
+    default KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         return scan(start, end, reverse);
     }
 

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Call;
@@ -325,7 +326,8 @@ final class IndexPath {
                 ranges,
                 output,
                 new TableScan.Mode(isPoint, isReverse, !source.isSkipLocked),
-                residual);
+                residual,
+                createCondition());
         double entryCount = rangeCount * (isPoint ? 1 : 1 + rowCount);
         return new Plan(
                 scan,
@@ -333,6 +335,17 @@ final class IndexPath {
                 entryCount * (isClustered ? 1 : output.rowDecoder() == null ? 1.1 : 2),
                 isForward || isReverse,
                 isPoint && ranges.isSingleRange());
+    }
+
+    private TableScan.Condition createCondition() {
+        List<Column> columns = Source.collectSlots(request.filters())
+                .get(source.firstSlot, source.firstSlot + source.table.columns().size())
+                .stream()
+                .mapToObj(source.table.columns()::get)
+                .map(column -> Column.of(column.id(), "", column.type()).withMissingValue(column.missingValue()))
+                .toList();
+        return new TableScan.Condition(
+                index == null ? source.table.storageId() : index.storageId(), request.filters(), columns);
     }
 
     private TableScan.Output createOutput(int prefixLength, boolean needsKey) {

@@ -1,0 +1,19 @@
+package dev.ordo.sql.keyspace;
+
+/** The whole condition of a scan, with the inputs of one execution. It depends on the row alone. */
+public interface RowFilter {
+    /** Returns a value that is equal for two filters only if they read the same index and, with equal inputs, accept the same rows. */
+    Object getDefinition();
+
+    /** Returns the bytes that the keys of the table's rows begin with. */
+    byte[] getTablePrefix();
+
+    /** Returns whether the scan reads index entries, and then the row of each with {@link KeyValueTransaction#get}. */
+    boolean isSecondary();
+
+    /** Returns the key of the row that a scanned entry is or refers to. */
+    byte[] decodeRowKey(byte[] entryKey, byte[] entryValue);
+
+    /** Returns whether any row of the table, inside the scanned range or not, satisfies the condition. */
+    boolean acceptsRow(byte[] rowKey, byte[] rowValue);
+}
