@@ -37,6 +37,10 @@ final class CatalogReads {
         dependsOnAllObjects = true;
     }
 
+    boolean dependsOnAllObjects() {
+        return dependsOnAllObjects;
+    }
+
     /** Completes the writes of a transaction that has changed the catalog. */
     void invalidateDependents() {
         transaction.setReadMode(ReadMode.BLOCKING);

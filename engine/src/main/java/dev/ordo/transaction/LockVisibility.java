@@ -1,5 +1,8 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.Read;
+import java.util.List;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
@@ -17,6 +20,9 @@ final class LockVisibility {
 
     /** Whether the transaction has waited for a lock since its snapshot. */
     private boolean hasWaited;
+
+    /** Whether a result before the statement that took the lock may describe the catalog. */
+    private boolean hasQueriedCatalog;
 
     LockVisibility(SiteServices site) {
         this.site = site;
@@ -41,6 +47,7 @@ final class LockVisibility {
      */
     void catchUp(RecordingTransaction transaction, ReadMode mode, BooleanSupplier reexecution) {
         if (!isBehind) {
+            hasQueriedCatalog = transaction.catalogReads.dependsOnAllObjects();
             return;
         }
         if (mode == ReadMode.NON_BLOCKING) {
@@ -48,7 +55,7 @@ final class LockVisibility {
         }
         advanceIfValid(
                 transaction,
-                latest -> (!transaction.hasReadRows() && transaction.getWriteCount() == 0)
+                latest -> (!transaction.hasReadRows() && !hasQueriedCatalog && transaction.getWriteCount() == 0)
                         || areReadsUnchanged(transaction, latest));
 
         if (missesPredecessor() && !reexecution.getAsBoolean()) {
@@ -80,9 +87,12 @@ final class LockVisibility {
     }
 
     private static boolean areReadsUnchanged(RecordingTransaction transaction, Snapshot latest) {
-        return transaction.isRecording()
-                ? transaction.getReads().stream()
-                        .allMatch(read -> read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING))
-                : !transaction.hasReadRows();
+        if (!transaction.isRecording() && transaction.hasReadRows()) {
+            return false;
+        }
+        List<Read> reads = transaction.isRecording()
+                ? transaction.getReads()
+                : List.of(Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey()));
+        return reads.stream().allMatch(read -> read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING));
     }
 }

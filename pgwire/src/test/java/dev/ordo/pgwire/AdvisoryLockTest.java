@@ -118,4 +118,24 @@ class AdvisoryLockTest extends ServerFixture {
         assertThat(otherClient.queryRows("SELECT sold FROM seats; COMMIT; SELECT sold FROM seats"))
                 .containsExactly("6", "6");
     }
+
+    @Test
+    void readOnlyWaiterDoesNotReadReplacedStorageWithItsOldPlan() throws IOException {
+        client.queryRows("BEGIN; SELECT pg_advisory_xact_lock_shared(1); ALTER TABLE seats ALTER sold TYPE numeric");
+        startWaiter(otherClient, "BEGIN READ ONLY; SELECT pg_advisory_xact_lock(1), (SELECT count(*) FROM seats)");
+        client.queryRows("COMMIT");
+
+        assertThat(otherClient.readUntilReady()).contains("D:|1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"notes, E:40001", "seats, D:0"})
+    void waiterAbortsOnlyIfItsCatalogQueryWouldDiffer(String tableName, String expected) throws IOException {
+        client.queryRows("BEGIN; SELECT pg_advisory_xact_lock_shared(1); CREATE TABLE notes (id int)");
+        startWaiter(otherClient, "BEGIN; SELECT to_regclass('%s'); SELECT pg_advisory_xact_lock(1)".formatted(tableName));
+        client.queryRows("COMMIT");
+        otherClient.readUntilReady();
+
+        assertThat(otherClient.query("SELECT count(*) FROM notes")).contains(expected);
+    }
 }
