@@ -1,5 +1,9 @@
 package dev.ordo.archive;
 
+import java.nio.file.Files;
+import java.io.OutputStream;
+import java.io.BufferedOutputStream;
+import java.nio.file.StandardOpenOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.log.StateFile;
@@ -76,7 +80,7 @@ public final class Archiver implements Closeable {
     private void seekArchiveEnd() throws IOException {
         List<ArchiveSegment> segments = ArchiveSegment.listSegments(directory);
         if (!segments.isEmpty()) {
-            StateFile.syncPath(segments.getLast().file());
+            rewriteDurably(segments.getLast().file());
             nextSeqno = segments.getLast().firstSeqno();
             try (var reader = new ArchiveSegment.EntryReader(segments.getLast())) {
                 while (reader.readEntry() != null) {
@@ -84,6 +88,14 @@ public final class Archiver implements Closeable {
                 }
             }
         }
+    }
+
+    /** After a failed fsync, Linux keeps the pages readable but marks them clean, so only a new write reaches the disk. */
+    private static void rewriteDurably(Path file) throws IOException {
+        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.WRITE))) {
+            Files.copy(file, out);
+        }
+        StateFile.syncPath(file);
     }
 
     /** Writes a segment until it is full, entries are missing or the archiver is closed. Creates none without an entry. */

@@ -1,5 +1,6 @@
 package dev.ordo.recovery;
 
+import java.io.UncheckedIOException;
 import static dev.ordo.recovery.TransferChannel.CHUNK_BYTES;
 
 import dev.ordo.recovery.TransferChannel.RefusedException;
@@ -203,8 +204,17 @@ final class CheckpointDownload implements AutoCloseable {
                 missingChunks.clear(index);
                 receivedBytes.addAndGet(length);
                 if ((index + 1) % SYNC_INTERVAL_CHUNKS == 0) {
-                    output.force(false);
+                    syncChunks(output);
                 }
+            }
+        }
+
+        /** A failure ends the download: the lost pages stay readable, so neither a later fsync nor the checksums show it. */
+        private static void syncChunks(FileChannel output) {
+            try {
+                output.force(false);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         }
 
