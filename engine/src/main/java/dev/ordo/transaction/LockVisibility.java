@@ -1,13 +1,13 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.statemachine.Read;
-import java.util.List;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -93,6 +93,7 @@ final class LockVisibility {
         List<Read> reads = transaction.isRecording()
                 ? transaction.getReads()
                 : List.of(Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey()));
-        return reads.stream().allMatch(read -> read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING));
+        return reads.stream()
+                .allMatch(read -> read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING));
     }
 }

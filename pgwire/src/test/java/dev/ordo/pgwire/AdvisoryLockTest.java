@@ -132,7 +132,8 @@ class AdvisoryLockTest extends ServerFixture {
     @CsvSource({"notes, E:40001", "seats, D:0"})
     void waiterAbortsOnlyIfItsCatalogQueryWouldDiffer(String tableName, String expected) throws IOException {
         client.queryRows("BEGIN; SELECT pg_advisory_xact_lock_shared(1); CREATE TABLE notes (id int)");
-        startWaiter(otherClient, "BEGIN; SELECT to_regclass('%s'); SELECT pg_advisory_xact_lock(1)".formatted(tableName));
+        startWaiter(
+                otherClient, "BEGIN; SELECT to_regclass('%s'); SELECT pg_advisory_xact_lock(1)".formatted(tableName));
         client.queryRows("COMMIT");
         otherClient.readUntilReady();
 

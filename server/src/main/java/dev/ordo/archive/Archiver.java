@@ -1,18 +1,18 @@
 package dev.ordo.archive;
 
-import java.nio.file.Files;
-import java.io.OutputStream;
-import java.io.BufferedOutputStream;
-import java.nio.file.StandardOpenOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.log.StateFile;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.server.config.PrivateFiles;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

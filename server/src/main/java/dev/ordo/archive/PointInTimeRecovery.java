@@ -11,6 +11,7 @@ import dev.ordo.storage.StoreOptions;
 import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -37,26 +38,41 @@ public final class PointInTimeRecovery {
             throw new IOException("the target precedes %s; use an earlier backup"
                     .formatted(base.getSummary().format()));
         }
+        long lastSeqno = switch (target) {
+            case RecoveryTarget.AtSeqno(long seqno) -> seqno;
+            case RecoveryTarget.AtTime(Instant time) ->
+                findFirstSeqnoAfter(time, archiveDirectories, base.getSummary().seqno() + 1) - 1;
+        };
         try (ArchiveReader archive =
                 new ArchiveReader(archiveDirectories, base.getSummary().seqno() + 1)) {
             return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), storeDirectory -> {
                 base.copyStore(storeDirectory, true);
                 PointInTimeRecovery recovery = new PointInTimeRecovery(archive);
-                recovery.applyThroughTarget(storeDirectory, target);
+                recovery.applyThrough(storeDirectory, lastSeqno);
                 recovery.verifyStore(storeDirectory);
             });
         }
     }
 
-    private void applyThroughTarget(Path storeDirectory, RecoveryTarget target) throws IOException {
+    private static long findFirstSeqnoAfter(Instant time, List<Path> archiveDirectories, long firstSeqno)
+            throws IOException {
+        TimeSearch search = new TimeSearch(time);
+        try (ArchiveReader archive = new ArchiveReader(archiveDirectories, firstSeqno)) {
+            long foundSeqno = 0;
+            for (long seqno = firstSeqno; foundSeqno == 0; seqno++) {
+                foundSeqno = search.addEntry(new DecodedEntry(archive.readEntry(seqno)));
+            }
+            return foundSeqno;
+        }
+    }
+
+    private void applyThrough(Path storeDirectory, long lastSeqno) throws IOException {
         try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
             StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
-            for (DecodedEntry entry = readEntry(store.getPublishedSeqno() + 1);
-                    !target.excludesEntry(entry);
-                    entry = readEntry(entry.getSeqno() + 1)) {
-                applyEntry(machine, entry);
+            for (long seqno = store.getPublishedSeqno() + 1; seqno <= lastSeqno; seqno++) {
+                applyEntry(machine, readEntry(seqno));
                 machine.publish();
-                store.advanceDurableLogSeqno(entry.getSeqno());
+                store.advanceDurableLogSeqno(seqno);
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.ordo.recovery;
 
-import java.io.UncheckedIOException;
 import static dev.ordo.recovery.TransferChannel.CHUNK_BYTES;
 
 import dev.ordo.recovery.TransferChannel.RefusedException;
@@ -10,6 +9,7 @@ import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
