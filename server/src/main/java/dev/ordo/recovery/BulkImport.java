@@ -125,14 +125,14 @@ public final class BulkImport {
 
     private void importTable(Copy copy, DateOrder dateOrder, InputStream input) throws IOException {
         Path workDirectory = Files.createDirectory(storeDirectory.resolveSibling("runs"));
-        try (BulkLoader loader = new BulkLoader(workDirectory, StoreFiles.readSeqno(storeDirectory))) {
+        try (BulkLoader loader = new BulkLoader(workDirectory, storeDirectory, StoreFiles.readSeqno(storeDirectory))) {
             try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
                     Snapshot snapshot = store.acquireSnapshot()) {
                 TableImport table = new TableImport(sqlEngine, snapshot, copy, dateOrder, loader, timestamp, progress);
                 nextRowId = table.loadRows(input, nextRowId);
                 commit(store, table.finishSequences());
             }
-            loader.ingest(storeDirectory);
+            loader.ingest();
         } catch (BulkLoader.DuplicateKeyException e) {
             throw describeDuplicate(e.getKey());
         }

@@ -43,6 +43,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
 
+    /** Below this version, a site may go back to, or be copied by, a release that cannot read compressed values. */
+    private static final int VALUE_COMPRESSION_CLUSTER_VERSION = 3;
+
     /** Is told of each publication, on the apply thread. */
     interface PublicationListener {
         /** Reports that {@code entries}, which is reused after the call, are visible to readers. */
@@ -301,6 +304,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private void publishEntries(List<Entry> entries, long queueDelayNanos) {
         engine.publish(queueDelayNanos);
+        if (engine.getClusterVersion() >= VALUE_COMPRESSION_CLUSTER_VERSION) {
+            store.enableValueCompression();
+        }
         store.advanceDurableLogSeqno(entries.getLast().seqno());
         publicationListener.handlePublished(entries);
         entries.clear();

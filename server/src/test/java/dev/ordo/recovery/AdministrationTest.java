@@ -152,11 +152,11 @@ class AdministrationTest {
         sites.stopSite(1);
         byte[] value = new byte[1 << 20];
         new Random(1).nextBytes(value);
-        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+        try (BulkLoader loader = new BulkLoader(directory, getDirectories(1).getStore(), 1)) {
             // Scans of the seats end at the first row, and never read the second.
             loader.addRun(new ArrayList<>(
                     List.of(new BulkLoader.Row(new byte[] {8}, value), new BulkLoader.Row(new byte[] {9}, value))));
-            loader.ingest(getDirectories(1).getStore());
+            loader.ingest();
         }
         Path largestFile = Collections.max(
                 CheckpointFile.listDirectory(getDirectories(1).getStore()),
@@ -359,9 +359,10 @@ class AdministrationTest {
     }
 
     private void ingestRow(int siteId, byte[] key, byte[] value) throws IOException {
-        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+        try (BulkLoader loader =
+                new BulkLoader(directory, getDirectories(siteId).getStore(), 1)) {
             loader.addRun(new ArrayList<>(List.of(new BulkLoader.Row(key, value))));
-            loader.ingest(getDirectories(siteId).getStore());
+            loader.ingest();
         }
     }
 

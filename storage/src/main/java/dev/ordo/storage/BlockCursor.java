@@ -158,10 +158,10 @@ final class BlockCursor {
 
     /** Returns the entry's row, or null for a deletion marker. */
     @Nullable
-    VersionedValue readRow() {
+    VersionedValue readRow(StoredModels models) {
         int type = key[keyLength - TAG_BYTES];
         return switch (type) {
-            case VALUE_TYPE -> RowFormat.decode(block, valueOffset, nextOffset);
+            case VALUE_TYPE -> RowFormat.decode(block, valueOffset, nextOffset, models);
             case DELETION_TYPE -> null;
             default ->
                 throw new StorageException("a table entry has type=%d, which this release cannot read".formatted(type));

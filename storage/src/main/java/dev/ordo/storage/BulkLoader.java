@@ -13,7 +13,6 @@ import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -30,9 +29,6 @@ public final class BulkLoader implements AutoCloseable {
     private static final int SAMPLE_INTERVAL_ROWS = 4096;
     /** A merge writes about this many bytes of keys and values to each file. */
     private static final long MERGED_FILE_BYTES = 96 << 20;
-
-    /** For smaller rows ZSTD saves only a few bytes each, and takes five times as long as LZ4 to decode a block. */
-    private static final int MIN_ZSTD_ROW_BYTES = 48;
 
     private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
@@ -53,7 +49,7 @@ public final class BulkLoader implements AutoCloseable {
     }
 
     /** A sorted file. The samples are its first key and then keys at regular intervals. */
-    private record Run(Path file, List<byte[]> sampleKeys, byte[] lastKey, long sizeBytes, int rowCount) {
+    private record Run(Path file, List<byte[]> sampleKeys, byte[] lastKey, long sizeBytes) {
         byte[] getFirstKey() {
             return sampleKeys.getFirst();
         }
@@ -63,30 +59,38 @@ public final class BulkLoader implements AutoCloseable {
     private record MergeSource(byte[] key, SstFileReaderIterator iterator) {}
 
     private final RocksResources resources = new RocksResources();
-    private final Options lz4Options;
-    private final Options zstdOptions;
+    private final Options options;
     private final EnvOptions environmentOptions;
     private final Path workDirectory;
+    private final Path storeDirectory;
+    private final StoredModels models;
+    private final int initialModelCount;
+    private final ValueSampler sampler;
     private final long seqno;
     private final AtomicInteger fileCount = new AtomicInteger();
     private final List<Run> runs = Collections.synchronizedList(new ArrayList<>());
 
     /**
-     * Creates a loader whose rows carry {@code seqno} as their writer's.
+     * Creates a loader for the closed store in {@code storeDirectory}. Its rows carry {@code seqno} as their writer's.
      *
      * @param workDirectory an existing directory on the store's file system
      */
-    public BulkLoader(Path workDirectory, long seqno) {
+    public BulkLoader(Path workDirectory, Path storeDirectory, long seqno) {
+        this.storeDirectory = storeDirectory;
+        try (RocksDatabase database = openDatabase(storeDirectory)) {
+            this.models = database.models;
+        }
+        this.initialModelCount = models.getCount();
+        this.sampler = new ValueSampler(models, Runnable::run);
         this.workDirectory = workDirectory;
         this.seqno = seqno;
-        this.lz4Options = resources.register(new Options(
-                resources.createDatabaseOptions(),
-                resources
-                        .createRowOptions(StoreFiles.OFFLINE_OPTIONS)
-                        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)));
-        this.zstdOptions = resources.register(new Options(
-                resources.createDatabaseOptions(), resources.createImportOptions(StoreFiles.OFFLINE_OPTIONS)));
+        this.options = resources.register(
+                new Options(resources.createDatabaseOptions(), resources.createRowOptions(StoreFiles.OFFLINE_OPTIONS)));
         this.environmentOptions = resources.register(new EnvOptions()).setBytesPerSync(1 << 20);
+    }
+
+    private static RocksDatabase openDatabase(Path storeDirectory) {
+        return new RocksDatabase(storeDirectory, StoreFiles.OFFLINE_OPTIONS, RocksDatabase.Access.READ_WRITE);
     }
 
     /** Sorts {@code rows} and writes them as one run. Thread-safe. Rows of distant key ranges belong in separate runs. */
@@ -99,22 +103,33 @@ public final class BulkLoader implements AutoCloseable {
         long sizeBytes = rows.stream()
                 .mapToLong(row -> (long) row.key().length + row.value().length)
                 .sum();
-        try (TableWriter writer = new TableWriter(sizeBytes / rows.size())) {
+        StoredModels.Encoder model = selectModel(rows);
+        try (TableWriter writer = new TableWriter()) {
             for (int index = 0; index < rows.size(); index++) {
                 Row row = rows.get(index);
-                writer.append(row.key(), RowFormat.encode(row.value(), seqno));
+                writer.append(row.key(), RowFormat.encode(row.value(), seqno, model));
                 if (index % SAMPLE_INTERVAL_ROWS == 0) {
                     sampleKeys.add(row.key());
                 }
             }
-            runs.add(new Run(writer.finish(), sampleKeys, rows.getLast().key(), sizeBytes, rows.size()));
+            runs.add(new Run(writer.finish(), sampleKeys, rows.getLast().key(), sizeBytes));
         } catch (RocksDBException e) {
             throw createFailure(e);
         }
     }
 
-    /** Moves all runs into the closed store in {@code storeDirectory}. They replace stored rows with equal keys. */
-    public void ingest(Path storeDirectory) {
+    private synchronized StoredModels.@Nullable Encoder selectModel(List<Row> rows) {
+        StoredModels.Encoder model = null;
+        for (Row row : rows) {
+            if (RowFormat.isCompressible(row.value())) {
+                model = sampler.recordRow(row.key(), row.value());
+            }
+        }
+        return model;
+    }
+
+    /** Moves all runs into the store, which must be closed. They replace stored rows with equal keys. */
+    public void ingest() {
         runs.sort(Comparator.comparing(Run::getFirstKey, KEY_ORDER));
         List<Path> files = new ArrayList<>();
         for (int start = 0, end; start < runs.size(); start = end) {
@@ -128,8 +143,12 @@ public final class BulkLoader implements AutoCloseable {
         }
         runs.clear();
         if (!files.isEmpty()) {
-            try (RocksDatabase database =
-                    new RocksDatabase(storeDirectory, StoreFiles.OFFLINE_OPTIONS, RocksDatabase.Access.READ_WRITE)) {
+            try (RocksDatabase database = openDatabase(storeDirectory)) {
+                for (int id = initialModelCount; id < models.getCount(); id++) {
+                    if (database.models.addModel(models.getSerialized(id)) != id) {
+                        throw new AssertionError("the store assigned modelId=%d during a bulk load".formatted(id));
+                    }
+                }
                 database.ingest(files);
             }
         }
@@ -141,8 +160,6 @@ public final class BulkLoader implements AutoCloseable {
                 .sorted(KEY_ORDER)
                 .toList();
         long sizeBytes = overlapping.stream().mapToLong(Run::sizeBytes).sum();
-        long meanRowBytes =
-                sizeBytes / overlapping.stream().mapToLong(Run::rowCount).sum();
         int partCount = Math.clamp(Math.ceilDiv(sizeBytes, MERGED_FILE_BYTES), 1, samples.size());
         List<byte[]> starts = new ArrayList<>();
         for (int part = 0; part < partCount; part++) {
@@ -155,7 +172,7 @@ public final class BulkLoader implements AutoCloseable {
         try (RocksResources readerResources = new RocksResources()) {
             List<SstFileReader> readers = new ArrayList<>();
             for (Run run : overlapping) {
-                readers.add(readerResources.register(new SstFileReader(zstdOptions)));
+                readers.add(readerResources.register(new SstFileReader(options)));
                 readers.getLast().open(run.file().toString());
             }
             // A failure is collected, not thrown: the readers must stay open until every part has ended.
@@ -166,10 +183,7 @@ public final class BulkLoader implements AutoCloseable {
                     .<Path>mapMulti((part, output) -> {
                         try {
                             output.accept(mergePart(
-                                    readers,
-                                    starts.get(part),
-                                    part + 1 < starts.size() ? starts.get(part + 1) : null,
-                                    meanRowBytes));
+                                    readers, starts.get(part), part + 1 < starts.size() ? starts.get(part + 1) : null));
                         } catch (RuntimeException e) {
                             failures.add(e);
                         }
@@ -187,9 +201,9 @@ public final class BulkLoader implements AutoCloseable {
         return files;
     }
 
-    private Path mergePart(List<SstFileReader> readers, byte[] from, byte @Nullable [] to, long meanRowBytes) {
+    private Path mergePart(List<SstFileReader> readers, byte[] from, byte @Nullable [] to) {
         try (RocksResources iterators = new RocksResources();
-                TableWriter writer = new TableWriter(meanRowBytes)) {
+                TableWriter writer = new TableWriter()) {
             ReadOptions readOptions = iterators.register(new ReadOptions()).setFillCache(false);
             PriorityQueue<MergeSource> sources = new PriorityQueue<>(Comparator.comparing(MergeSource::key, KEY_ORDER));
             for (SstFileReader reader : readers) {
@@ -233,13 +247,8 @@ public final class BulkLoader implements AutoCloseable {
     /** Writes one table file from rows in key order. */
     private final class TableWriter implements AutoCloseable {
         private final Path file = workDirectory.resolve(fileCount.incrementAndGet() + ".sst");
-        private final SstFileWriter writer;
+        private final SstFileWriter writer = new SstFileWriter(environmentOptions, options);
         private byte @Nullable [] previousKey;
-
-        TableWriter(long meanRowBytes) {
-            writer =
-                    new SstFileWriter(environmentOptions, meanRowBytes < MIN_ZSTD_ROW_BYTES ? lz4Options : zstdOptions);
-        }
 
         void append(byte[] key, byte[] encodedValue) throws RocksDBException {
             if (previousKey == null) {

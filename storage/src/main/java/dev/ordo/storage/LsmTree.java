@@ -241,7 +241,7 @@ final class LsmTree implements AutoCloseable {
         List<RangeTombstones.Tombstone> tombstones = new ArrayList<>();
         memtables.forEach(memtable -> tombstones.addAll(memtable.getTombstones()));
         for (List<TableFile> files : filesByRun) {
-            runs.add(new TableRun(files));
+            runs.add(new TableRun(files, database.models));
             files.forEach(file -> tombstones.addAll(file.tombstones));
         }
         retiredVersions.addLast(currentVersion);

@@ -42,6 +42,8 @@ final class NativeFunctions {
 
     private static final MethodHandle LZ4 =
             link("LZ4_decompress_safe", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT));
+    private static final MethodHandle COMPRESS_LZ4 =
+            link("LZ4_compress_default", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT));
     private static final MethodHandle ZSTD = link(
             "ZSTD_decompress_usingDDict",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -124,6 +126,16 @@ final class NativeFunctions {
         try {
             return (int)
                     LZ4.invokeExact(input.address(), output.address(), (int) input.byteSize(), (int) output.byteSize());
+        } catch (Throwable e) {
+            throw propagate(e);
+        }
+    }
+
+    /** Returns the output's length, or 0 if it does not fit. */
+    static int compressLz4(MemorySegment input, MemorySegment output) {
+        try {
+            return (int) COMPRESS_LZ4.invokeExact(
+                    input.address(), output.address(), (int) input.byteSize(), (int) output.byteSize());
         } catch (Throwable e) {
             throw propagate(e);
         }

@@ -2,6 +2,7 @@ package dev.ordo.storage;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.ordo.storage.compression.ValueModel;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +21,7 @@ final class ReadBuffers {
     private final Arena arena = Arena.ofAuto();
     final MemorySegment input = arena.allocate(BUFFER_BYTES);
     final MemorySegment output = arena.allocate(BUFFER_BYTES);
+    final byte[] valueBuffer = new byte[ValueModel.MAX_VALUE_BYTES];
     /** A {@code struct iovec}. */
     final MemorySegment vector = arena.allocate(JAVA_LONG, 2);
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -29,11 +31,14 @@ import org.rocksdb.WriteOptions;
 
 /**
  * One RocksDB directory and its format. Rows are in the default column family; a second one holds the
- * format version and the applied seqno. There is no write-ahead log, and both are flushed atomically, so after a crash
+ * format version, the applied seqno and the {@link StoredModels}. There is no write-ahead log, and both are flushed atomically, so after a crash
  * the rows are exactly the state at the stored seqno.
  */
 final class RocksDatabase implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+    private static final int PLAIN_FORMAT_VERSION = 1;
+    /** The version of a store that has a model, and so may have compressed values. */
+    private static final int COMPRESSED_FORMAT_VERSION = 2;
+
     private static final byte[] METADATA_FAMILY = "metadata".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] SEQNO_KEY = "applied_seqno".getBytes(StandardCharsets.US_ASCII);
@@ -47,6 +52,7 @@ final class RocksDatabase implements AutoCloseable {
 
     final RocksDB db;
     final DeletedRanges deletedRanges = new DeletedRanges();
+    final StoredModels models = new StoredModels();
     private final Path directory;
     private final RocksResources resources = new RocksResources();
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -54,6 +60,9 @@ final class RocksDatabase implements AutoCloseable {
     private final long writeBufferBytes;
     private final WriteOptions writeOptions;
     private final ReadOptions persistedReadOptions;
+    private int savedModelCount;
+    /** Null while values are not compressed. */
+    private volatile @Nullable ValueSampler sampler;
 
     RocksDatabase(Path directory, StoreOptions options, Access access) {
         this.directory = directory;
@@ -84,6 +93,8 @@ final class RocksDatabase implements AutoCloseable {
             }
             families.forEach(resources::register);
             checkFormatVersion(access);
+            models.loadModels(db, getMetadataFamily());
+            savedModelCount = models.getCount();
         } catch (RocksDBException | IOException e) {
             close();
             throw createFailure("open", e);
@@ -93,11 +104,12 @@ final class RocksDatabase implements AutoCloseable {
     private void checkFormatVersion(Access access) throws RocksDBException, IOException {
         byte[] stored = db.get(getMetadataFamily(), FORMAT_VERSION_KEY);
         if (stored == null && access == Access.READ_WRITE) {
-            db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
+            db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(PLAIN_FORMAT_VERSION));
             flush();
-        } else if (stored == null || Ints.fromByteArray(stored) != FORMAT_VERSION) {
-            throw new IOException("formatVersion=%s is not supported; this release reads formatVersion=%d"
-                    .formatted(stored == null ? "none" : Ints.fromByteArray(stored), FORMAT_VERSION));
+        } else if (stored == null
+                || !List.of(PLAIN_FORMAT_VERSION, COMPRESSED_FORMAT_VERSION).contains(Ints.fromByteArray(stored))) {
+            throw new IOException("formatVersion=%s is not supported; this release reads up to formatVersion=%d"
+                    .formatted(stored == null ? "none" : Ints.fromByteArray(stored), COMPRESSED_FORMAT_VERSION));
         }
     }
 
@@ -127,15 +139,33 @@ final class RocksDatabase implements AutoCloseable {
                 if (row == null) {
                     batch.delete(node.key);
                 } else {
-                    batch.put(node.key, RowFormat.encode(row.value(), row.seqno()));
+                    StoredModels.Encoder model = sampler == null ? null : sampler.recordRow(node.key, row.value());
+                    batch.put(node.key, RowFormat.encode(row.value(), row.seqno(), model));
                 }
             }
+            int modelCount = addNewModels(batch);
             batch.put(getMetadataFamily(), SEQNO_KEY, Longs.toByteArray(generation.getLastSeqno()));
             LastWrite.addToBatch(db, getMetadataFamily(), batch, generation.getLastSeqno());
             db.write(writeOptions, batch);
+            savedModelCount = modelCount;
             return db.getLatestSequenceNumber();
         } catch (RocksDBException e) {
             throw createFailure("write to", e);
+        }
+    }
+
+    /** Adds the models that are not yet saved to {@code batch}, and returns the count of all. */
+    private int addNewModels(WriteBatch batch) throws RocksDBException {
+        int modelCount = models.addToBatch(savedModelCount, getMetadataFamily(), batch);
+        if (modelCount > savedModelCount) {
+            batch.put(getMetadataFamily(), FORMAT_VERSION_KEY, Ints.toByteArray(COMPRESSED_FORMAT_VERSION));
+        }
+        return modelCount;
+    }
+
+    synchronized void enableValueCompression(Executor trainingExecutor) {
+        if (sampler == null) {
+            sampler = new ValueSampler(models, trainingExecutor);
         }
     }
 
@@ -158,8 +188,14 @@ final class RocksDatabase implements AutoCloseable {
         flush();
     }
 
-    /** Moves the table {@code files}, whose key ranges are disjoint, into the database. */
+    /** Moves the table {@code files}, whose key ranges are disjoint, into the database, after the new models. */
     void ingest(List<Path> files) {
+        try (WriteBatch batch = new WriteBatch()) {
+            savedModelCount = addNewModels(batch);
+            db.write(writeOptions, batch);
+        } catch (RocksDBException e) {
+            throw createFailure("write to", e);
+        }
         acceptForeignWrites();
         try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
             db.ingestExternalFile(files.stream().map(Path::toString).toList(), options);
@@ -212,7 +248,11 @@ final class RocksDatabase implements AutoCloseable {
         try {
             if (readProperty("rocksdb.background-errors") > 0) {
                 // A write reports the error that stopped the flushes or compactions, if it has not cleared.
-                db.put(getMetadataFamily(), writeOptions, FORMAT_VERSION_KEY, Ints.toByteArray(FORMAT_VERSION));
+                db.put(
+                        getMetadataFamily(),
+                        writeOptions,
+                        FORMAT_VERSION_KEY,
+                        Ints.toByteArray(savedModelCount == 0 ? PLAIN_FORMAT_VERSION : COMPRESSED_FORMAT_VERSION));
             }
             long level0FileCount = readLevel0FileCount();
             return Math.max(

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.ColumnFamilyOptions;
@@ -21,21 +20,12 @@ import org.rocksdb.VectorMemTableConfig;
 final class RocksResources implements AutoCloseable {
     private static final long MIB = 1 << 20;
     static final int LAST_LEVEL = 6;
+    static final int BLOCK_BYTES = 4096;
     // The write pressure rises from 0 to 1 between these values, and RocksDB's own stalls begin only above them.
     static final int PRESSURE_START_LEVEL0_FILES = 12;
     static final int PRESSURE_FULL_LEVEL0_FILES = 28;
     static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
-
-    /**
-     * For level 0, and then from the first level in use. ZSTD thus begins when a store outgrows 40 write buffers. A
-     * smaller one rewrites its last level too often to pay for it. An explicit level would also select LZ4's slow mode.
-     */
-    private static final List<CompressionType> COMPRESSION_BY_LEVEL = List.of(
-            CompressionType.LZ4_COMPRESSION,
-            CompressionType.LZ4_COMPRESSION,
-            CompressionType.LZ4_COMPRESSION,
-            CompressionType.ZSTD_COMPRESSION);
 
     private static boolean isLibraryLoaded;
 
@@ -85,21 +75,20 @@ final class RocksResources implements AutoCloseable {
     }
 
     ColumnFamilyOptions createRowOptions(StoreOptions options) {
-        return createRowOptions(options, new Properties());
-    }
-
-    private ColumnFamilyOptions createRowOptions(StoreOptions options, Properties properties) {
+        Properties properties = new Properties();
         long writeBufferBytes = options.writeBufferBytes();
         // LsmTree reads the files, so their format is stated here and not left to RocksDB's defaults. RocksDB itself
         // reads only for compactions, and a small cache bounds the indexes and filters that it holds.
         properties.setProperty(
                 "block_based_table_factory",
                 "{format_version=" + BlockFile.FORMAT_VERSION
-                        + ";checksum=kXXH3;block_size=4096;filter_policy=bloomfilter:10;"
+                        + ";checksum=kXXH3;block_size=" + BLOCK_BYTES + ";filter_policy=bloomfilter:10;"
                         + "index_type=kBinarySearch;index_block_restart_interval=1;"
                         + "block_cache=8M;cache_index_and_filter_blocks=true}");
+        // In a block of compressed values, LZ4 saves only the tenth that is key tags. The default asks for an eighth.
+        properties.setProperty("compression_opts", "{max_compressed_bytes_per_kb=980}");
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
-                .setCompressionPerLevel(COMPRESSION_BY_LEVEL)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(writeBufferBytes)
                 .setMaxBytesForLevelBase(BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes)
                 .setTargetFileSizeBase(Math.min(64 * MIB, writeBufferBytes))
@@ -109,16 +98,6 @@ final class RocksResources implements AutoCloseable {
                 .setMemTableConfig(new VectorMemTableConfig())
                 .setLevel0SlowdownWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 4)
                 .setLevel0StopWritesTrigger(PRESSURE_FULL_LEVEL0_FILES + 20);
-    }
-
-    /** Returns the options of table files that are written once, and so get the slowest and densest compression. */
-    ColumnFamilyOptions createImportOptions(StoreOptions options) {
-        Properties properties = new Properties();
-        properties.setProperty("bottommost_compression", "kZSTD");
-        properties.setProperty(
-                "bottommost_compression_opts",
-                "{enabled=true;level=1;max_dict_bytes=16384;zstd_max_train_bytes=1638400;max_dict_buffer_bytes=8388608}");
-        return createRowOptions(options, properties);
     }
 
     @Override

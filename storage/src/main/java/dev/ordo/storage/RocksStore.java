@@ -2,6 +2,7 @@ package dev.ordo.storage;
 
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -102,6 +103,11 @@ public final class RocksStore implements Store {
     @Override
     public void advanceDurableLogSeqno(long seqno) {
         writeBehind.advanceDurableLogSeqno(seqno);
+    }
+
+    @Override
+    public void enableValueCompression() {
+        context.database().enableValueCompression(ForkJoinPool.commonPool());
     }
 
     @Override

@@ -25,6 +25,9 @@ public interface Store extends AutoCloseable {
      */
     void advanceDurableLogSeqno(long seqno);
 
+    /** Permits compressed values from now on. A store that has one is of format version 2, which 0.1 cannot open. */
+    default void enableValueCompression() {}
+
     /** Returns the seqno, inclusive, through which the state survives a crash. The log is needed only after it. */
     long getFlushedSeqno();
 

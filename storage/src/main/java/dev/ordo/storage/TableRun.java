@@ -11,12 +11,14 @@ final class TableRun implements SortedRun {
 
     private static final int MAX_READAHEAD_BLOCK_COUNT = 128;
 
+    private final StoredModels models;
     private final TableFile[] files;
     /** The first 16 bytes of each file's largest key. */
     private final long[] words;
 
     /** Creates a run of {@code files}, which are in key order. */
-    TableRun(List<TableFile> files) {
+    TableRun(List<TableFile> files, StoredModels models) {
+        this.models = models;
         this.files = files.toArray(TableFile[]::new);
         this.words = new long[2 * files.size()];
         Arrays.setAll(words, index -> Keys.readWord(files.get(index / 2).largestKey, index % 2 * Long.BYTES));
@@ -158,7 +160,7 @@ final class TableRun implements SortedRun {
 
         @Override
         public @Nullable VersionedValue readRow() {
-            return block.readRow();
+            return block.readRow(models);
         }
 
         @Override

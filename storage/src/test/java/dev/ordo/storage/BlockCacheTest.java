@@ -25,6 +25,7 @@ class BlockCacheTest {
         List<MemorySegment> blocks = IntStream.range(0, BLOCK_COUNT)
                 .mapToObj(BlockCacheTest::createBlock)
                 .toList();
+        StoredModels models = new StoredModels();
         AtomicInteger hitCount = new AtomicInteger();
         try (BlockCache cache = new BlockCache(2 << 20);
                 ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -40,7 +41,8 @@ class BlockCacheTest {
                         if (cache.tryLoad(blockId, cursor)) {
                             Arrays.fill(expected, (byte) blockId);
                             assertThat(cursor.seekToFirst()
-                                            && Arrays.equals(cursor.readRow().value(), expected))
+                                            && Arrays.equals(
+                                                    cursor.readRow(models).value(), expected))
                                     .isTrue();
                             hitCount.incrementAndGet();
                         } else {
@@ -64,7 +66,7 @@ class BlockCacheTest {
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .put(new byte[] {0, BlockCursor.TAG_BYTES, (byte) (VALUE_BYTES | 0x80), VALUE_BYTES >> 7})
                 .putLong(1)
-                .put(RowFormat.encode(value, 1))
+                .put(RowFormat.encode(value, 1, null))
                 .putInt(0)
                 .putInt(1)
                 .array());

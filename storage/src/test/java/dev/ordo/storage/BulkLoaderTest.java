@@ -24,12 +24,12 @@ class BulkLoaderTest {
     @Test
     void loadsDisjointAndOverlappingRuns() {
         // The three interleaved runs are large enough to be merged in two parts.
-        try (BulkLoader loader = new BulkLoader(directory, 7)) {
+        try (BulkLoader loader = new BulkLoader(directory, directory.resolve("store"), 7)) {
             loader.addRun(createRows(LongStream.range(30_000, 31_000), 1));
             for (long first = 0; first < 3; first++) {
                 loader.addRun(createRows(LongStream.iterate(first, key -> key < 30_000, key -> key + 3), 4000));
             }
-            loader.ingest(directory.resolve("store"));
+            loader.ingest();
         }
         List<Long> keys = new ArrayList<>();
         try (RocksStore store = RocksStore.open(directory.resolve("store"), StoreFiles.OFFLINE_OPTIONS);
@@ -44,12 +44,12 @@ class BulkLoaderTest {
 
     @Test
     void reportsADuplicateKeyWithinARunAndAcrossRuns() {
-        try (BulkLoader loader = new BulkLoader(directory, 1)) {
+        try (BulkLoader loader = new BulkLoader(directory, directory.resolve("store"), 1)) {
             assertThatThrownBy(() -> loader.addRun(createRows(LongStream.of(1, 2, 1), 1)))
                     .isInstanceOf(BulkLoader.DuplicateKeyException.class);
             loader.addRun(createRows(LongStream.of(1, 5), 1));
             loader.addRun(createRows(LongStream.of(5, 9), 1));
-            assertThatThrownBy(() -> loader.ingest(directory.resolve("store")))
+            assertThatThrownBy(() -> loader.ingest())
                     .isInstanceOfSatisfying(
                             BulkLoader.DuplicateKeyException.class,
                             e -> assertThat(e.getKey()).isEqualTo(Longs.toByteArray(5)));

@@ -243,8 +243,8 @@ class LsmTreeTest {
                 .stream().limit(maxCount).toList();
     }
 
-    private static VersionedValue decodeRow(byte[] encoded) {
-        return encoded == null ? null : RowFormat.decode(encoded, 0, encoded.length);
+    private VersionedValue decodeRow(byte[] encoded) {
+        return encoded == null ? null : RowFormat.decode(encoded, 0, encoded.length, database.models);
     }
 
     private static String formatRow(byte[] key, VersionedValue row) {
