@@ -32,6 +32,21 @@ public record Endpoint(String url, String user, String password) {
         return DriverManager.getConnection(url, properties);
     }
 
+    /** Opens a connection for the change stream. */
+    public Connection connectForReplication(String applicationName, int timeoutSeconds) throws SQLException {
+        return connect(
+                applicationName,
+                Map.of(
+                        "replication",
+                        "database",
+                        "assumeMinServerVersion",
+                        "15",
+                        "preferQueryMode",
+                        "simple",
+                        "socketTimeout",
+                        Integer.toString(timeoutSeconds)));
+    }
+
     /** Whether the URL names several hosts, so that a new connection may reach another site. */
     boolean hasFallbackHosts() {
         return toString().contains(",");

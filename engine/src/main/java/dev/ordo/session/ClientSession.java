@@ -53,6 +53,10 @@ public final class ClientSession implements AutoCloseable {
     private final StatementPreparer preparer;
     private final CopyCommands copyCommands;
     private final PortalRunner runner;
+
+    /** Null unless this is a replication connection. */
+    private final @Nullable ReplicationCommands replication;
+
     private final Operation syncOperation = this::endRequest;
 
     private @Nullable Operation suspendedOperation;
@@ -64,7 +68,7 @@ public final class ClientSession implements AutoCloseable {
     private boolean isSkippingUntilSync;
     private boolean isBetweenRequests;
 
-    ClientSession(SessionContext context, LongAdder statementCount) {
+    ClientSession(SessionContext context, LongAdder statementCount, boolean isReplication) {
         this.context = context;
         this.writer = context.writer;
         this.objects = context.objects;
@@ -73,6 +77,7 @@ public final class ClientSession implements AutoCloseable {
         this.copyCommands = new CopyCommands(context, block, preparer);
         SessionCommands commands = new SessionCommands(context, objects, block, preparer, copyCommands);
         this.runner = new PortalRunner(context, block, commands, statementCount);
+        this.replication = isReplication ? new ReplicationCommands(context, block) : null;
     }
 
     /** Returns whether {@code error} says that a schema change has altered a prepared statement's columns. */
@@ -85,6 +90,14 @@ public final class ClientSession implements AutoCloseable {
     public void query(String text) {
         objects.removeStatement("");
         objects.closePortal("");
+        ReplicationCommands commands = replication;
+        if (commands != null && commands.beginQuery(text)) {
+            startWithText(text, true, mode -> {
+                Suspension pending = commands.run(text, mode);
+                return pending != null ? pending : endRequest(mode);
+            });
+            return;
+        }
         SimpleQuery query = new SimpleQuery(text, writer, block, preparer, runner);
         startWithText(text, true, mode -> {
             Suspension pending = query.run(mode);
@@ -280,6 +293,11 @@ public final class ClientSession implements AutoCloseable {
         }
     }
 
+    /** Returns the running change stream, or null. It takes the client's messages while the session is suspended. */
+    public @Nullable ChangeSender getChangeSender() {
+        return replication == null ? null : replication.getSender();
+    }
+
     /** Returns whether the session expects the data of COPY FROM STDIN. */
     public boolean isCopyingIn() {
         return suspension instanceof Suspension.Input;
@@ -297,7 +315,9 @@ public final class ClientSession implements AutoCloseable {
 
     /** Returns how long the session may now wait for its client to send or to read, or 0 for no limit. */
     public long getIdleTimeoutNanos() {
-        return context.settings.getValues().getIdleTimeoutNanos(block.isOpen());
+        return getChangeSender() != null
+                ? ChangeSender.CONSUMER_TIMEOUT_NANOS
+                : context.settings.getValues().getIdleTimeoutNanos(block.isOpen());
     }
 
     /** Returns the fatal error for the expiry of {@link #getIdleTimeoutNanos}. */
@@ -322,6 +342,9 @@ public final class ClientSession implements AutoCloseable {
     /** Rolls back the open transaction and releases the session's resources. */
     @Override
     public void close() {
+        if (replication != null) {
+            replication.close();
+        }
         copyCommands.endLoad();
         block.close();
         context.memory.releaseText();
@@ -418,6 +441,9 @@ public final class ClientSession implements AutoCloseable {
         context.tracker.countError(error);
         context.memory.releaseText();
         copyCommands.abort(error);
+        if (replication != null) {
+            replication.handleError();
+        }
         context.clearCancelRequest();
         // pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id.
         block.fail(isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME);

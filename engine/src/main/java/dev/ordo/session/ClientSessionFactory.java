@@ -72,8 +72,12 @@ public final class ClientSessionFactory {
         user.settings().forEach((name, value) -> context.settings.set(name, value, false));
         StartupOptions.extractSettings(parameters).forEach((name, value) -> context.set(name, value, false));
         context.settings.completeStartup();
+        boolean isReplication = StartupOptions.isReplication(parameters);
+        if (isReplication) {
+            engine.openSlots(context).checkPrivilege(engine.getCatalog());
+        }
         engine.getSessions().register(activity, user.isSuperuser() ? -1 : user.getMaxSessionCount());
-        return new ClientSession(context, statementCount);
+        return new ClientSession(context, statementCount, isReplication);
     }
 
     public int getSiteId() {

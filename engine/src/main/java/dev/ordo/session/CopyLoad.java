@@ -294,7 +294,7 @@ final class CopyLoad {
                 && error.state() == SqlState.PROGRAM_LIMIT_EXCEEDED
                 && error.hint() == null) {
             error.withHint(
-                    "As a transaction of its own, COPY loads any size into an empty table without foreign keys. After"
+                    "As a transaction of its own, COPY loads any size into an empty table without foreign keys or publications. After"
                             + " SET ordo.atomic_copy = off, it loads any size into any table, in parts that remain after an error.");
         }
     }

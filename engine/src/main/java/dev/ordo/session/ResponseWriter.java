@@ -52,6 +52,8 @@ public interface ResponseWriter {
 
     void writeCopyOutResponse(boolean isBinary, int columnCount);
 
+    void writeCopyBothResponse();
+
     void writeCopyData(ByteWriter data);
 
     void writeCopyDone();

@@ -100,6 +100,11 @@ final class SessionCommands {
                 setReadOnly(set.modes().readOnly(), set.isSessionDefault());
                 yield complete(portal, "SET");
             }
+            case SessionStatement.SetSnapshot set -> {
+                block.checkInBlock("SET TRANSACTION SNAPSHOT");
+                context.engine.getExportedSnapshots().importSnapshot(set.name(), block.getTransaction());
+                yield complete(portal, "SET");
+            }
             case SetVariable set -> complete(portal, setVariable(set));
             case ResetVariable reset -> complete(portal, resetVariable(reset.name()));
             case ShowVariable show -> showVariable(portal, show.name());

@@ -51,7 +51,7 @@ public sealed interface Message {
     /**
      * A part of a large transaction, which is stored until its {@link Commit}.
      *
-     * @param step an encoded {@link Step} with either reads or writes, in key order. Reads precede writes
+     * @param step an encoded {@link Step} with either reads, in key order, or writes. Reads precede writes
      */
     record Chunk(long groupId, int index, byte[] step) implements Message {}
 
@@ -152,6 +152,17 @@ public sealed interface Message {
      * effect if the run has had a payload after lastSeqno. The answer is whether the run ended.
      */
     record EndReplicaRun(int replicaId, long lastSeqno) implements Message {}
+
+    /**
+     * Changes a replication slot. See {@link SlotTable}.
+     *
+     * @param ownerToken the random identity of one use of the slot
+     * @param position what the consumer has confirmed, or 0
+     */
+    record ChangeSlot(SlotTable.Action action, String slotName, long ownerToken, long position) implements Message {}
+
+    /** Sets how much of the change stream a slot may retain. */
+    record SetStreamRetention(long byteCount) implements Message {}
 
     /** An administrative command, which the state machine passes on uninterpreted. */
     record Command(byte[] command) implements Message {}

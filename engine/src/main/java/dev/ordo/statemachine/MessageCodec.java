@@ -43,6 +43,8 @@ public final class MessageCodec {
     private static final int WATCH_TABLE = 32;
     private static final int SET_REPLICA_MEMBERSHIP = 40;
     private static final int END_REPLICA_RUN = 41;
+    private static final int CHANGE_SLOT = 42;
+    private static final int SET_STREAM_RETENTION = 43;
 
     private static final int HAS_REQUEST_KEY = 1;
     private static final int HAS_GUARDS = 2;
@@ -155,6 +157,14 @@ public final class MessageCodec {
                         .writeBoolean(change.isMember());
             case Message.EndReplicaRun end ->
                 out.writeByte(END_REPLICA_RUN).writeByte(end.replicaId()).writeVarLong(end.lastSeqno());
+            case Message.ChangeSlot change ->
+                out.writeByte(CHANGE_SLOT)
+                        .writeString(change.action().name())
+                        .writeString(change.slotName())
+                        .writeLong(change.ownerToken())
+                        .writeVarLong(change.position());
+            case Message.SetStreamRetention setting ->
+                out.writeByte(SET_STREAM_RETENTION).writeVarLong(setting.byteCount());
             case Message.Command command -> out.writeByte(COMMAND).writeSizedBytes(command.command());
         };
     }
@@ -186,6 +196,10 @@ public final class MessageCodec {
             case CHANGE_LOCK -> new Message.ChangeLock(in.readLong(), in.readLong(), in.readBoolean());
             case SET_REPLICA_MEMBERSHIP -> new Message.SetReplicaMembership(in.readByte(), in.readBoolean());
             case END_REPLICA_RUN -> new Message.EndReplicaRun(in.readByte(), in.readVarLong());
+            case CHANGE_SLOT ->
+                new Message.ChangeSlot(
+                        SlotTable.Action.valueOf(in.readString()), in.readString(), in.readLong(), in.readVarLong());
+            case SET_STREAM_RETENTION -> new Message.SetStreamRetention(in.readVarLong());
             case COMMAND -> new Message.Command(in.readSizedBytes());
             default -> throw new IllegalStateException("unknown message: type=" + type + "; upgrade this site");
         };

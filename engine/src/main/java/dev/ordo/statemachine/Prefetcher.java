@@ -19,12 +19,14 @@ final class Prefetcher {
     private static final int CONFLICT_SLOT_COUNT = 1 << 14;
 
     private final Store store;
+    private final ChangeCapture changes;
 
     /** The hashes of recently conflicted keys, direct-mapped. A racy read only costs or saves a prefetch. */
     private final int[] conflictHashes = new int[CONFLICT_SLOT_COUNT];
 
-    Prefetcher(Store store) {
+    Prefetcher(Store store, ChangeCapture changes) {
         this.store = store;
+        this.changes = changes;
     }
 
     void recordConflict(byte[] key) {
@@ -36,6 +38,7 @@ final class Prefetcher {
 
     void prefetch(Message.Commit commit, long seqno, int requestGeneration) {
         RequestTable.prefetch(store, requestGeneration, commit);
+        listCapturedKeys(commit).forEach(store::prefetch);
         for (Step step : commit.steps()) {
             if (needsPrefetch(commit, step, seqno)) {
                 for (Read read : step.reads()) {
@@ -55,7 +58,12 @@ final class Prefetcher {
                 return true;
             }
         }
-        return commit.requestKey() != null;
+        return commit.requestKey() != null || !listCapturedKeys(commit).isEmpty();
+    }
+
+    private List<byte[]> listCapturedKeys(Message.Commit commit) {
+        CapturedTables tables = changes.getTables();
+        return tables == null ? List.of() : tables.listReadKeys(commit);
     }
 
     private boolean needsPrefetch(Message.Commit commit, Step step, long seqno) {

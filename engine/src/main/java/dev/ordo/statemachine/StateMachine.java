@@ -39,6 +39,7 @@ public final class StateMachine {
     private final Replayer replayer;
     private final AdvisoryLockTable locks;
     private final TableWatches watches;
+    private final ChangeCapture changes;
     private final TransactionProcessor transactions;
     private boolean hasUnpublishedEntries;
 
@@ -49,7 +50,7 @@ public final class StateMachine {
 
     /** Resumes after the store's published seqno. With isOracleEnabled it replays certified transactions too. */
     public StateMachine(Store store, SqlEngine sqlEngine, CatalogStore catalogStore, boolean isOracleEnabled) {
-        this.prefetcher = new Prefetcher(store);
+
         this.writer = store.getWriter();
         this.catalogStore = catalogStore;
         this.storedOrderState = readOrderState(writer);
@@ -58,8 +59,10 @@ public final class StateMachine {
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
         this.locks = new AdvisoryLockTable(writer);
         this.watches = new TableWatches(writer);
+        this.changes = new ChangeCapture(writer, record, catalogStore);
+        this.prefetcher = new Prefetcher(store, changes);
         this.transactions =
-                new TransactionProcessor(writer, record, locks, watches, sqlEngine, replayer, isOracleEnabled);
+                new TransactionProcessor(writer, record, locks, watches, changes, sqlEngine, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -91,6 +94,7 @@ public final class StateMachine {
                 new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.ADVISORY_LOCK, SystemKeys.REPLICA}) {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
+        SlotTable.dropRestoredSlots(writer);
         writer.put(
                 SystemKeys.ORDER_STATE,
                 OrderState.createFounding(configuration, seqno).encode());
@@ -109,6 +113,11 @@ public final class StateMachine {
 
     public AdvisoryLockTable getLocks() {
         return locks;
+    }
+
+    /** Returns null while no replication slot retains changes. Thread-safe. */
+    public @Nullable CapturedTables getCapturedTables() {
+        return changes.getTables();
     }
 
     public Replayer getReplayer() {
@@ -150,6 +159,7 @@ public final class StateMachine {
         getOrderState().apply(entry.getEntry());
         writer.beginEntry(entry.getSeqno());
         watches.beginEntry(entry.getSeqno());
+        changes.beginEntry(entry.getSeqno());
         hasUnpublishedEntries = true;
         record.digest = Hashes.chain(Hashes.chain(record.digest, entry.getSeqno()), entry.getPayloadHash());
         switch (entry.getEntry().body()) {
@@ -241,6 +251,10 @@ public final class StateMachine {
                 }
                 return new Outcome.Answer(hasEnded);
             }
+            case Message.ChangeSlot change -> {
+                return changes.changeSlot(change);
+            }
+            case Message.SetStreamRetention setting -> changes.setRetention(setting.byteCount());
             case Message.Detach detach -> {
                 return new Outcome.Answer(AttachmentTable.detach(writer, originSiteId, detach));
             }
@@ -275,6 +289,7 @@ public final class StateMachine {
                             .formatted(record.getClusterVersion(), ClusterRecord.SUPPORTED_VERSION));
         }
         RequestTable.expire(writer, record);
+        changes.expireSlots();
         watches.expireWatches(record.getOrderedTimeMillis());
         if (lease.isStarting()) {
             AttachmentTable.detachAll(writer, originSiteId);

@@ -11,6 +11,8 @@ final class SystemKeys {
     static final char DEFINITION = 'D';
     static final char REQUEST_FILTER = 'F';
     static final char HEAP_SIZE = 'H';
+    static final char STREAM_PART = 'J';
+    static final char STREAM_TABLE = 'K';
     static final char ADVISORY_LOCK = 'L';
     static final char REPLICA = 'P';
     static final char REQUEST = 'R';
@@ -18,6 +20,7 @@ final class SystemKeys {
     static final char CHANGE_LOG = 'X';
 
     static final byte[] ORDER_STATE = begin('O').toByteArray();
+    static final byte[] SLOT_TABLE = begin('S').toByteArray();
     static final byte[] CLUSTER_RECORD = begin('V').toByteArray();
 
     private SystemKeys() {}

@@ -19,6 +19,7 @@ final class TransactionProcessor {
     private final ClusterRecord record;
     private final AdvisoryLockTable locks;
     private final TableWatches watches;
+    private final ChangeCapture changes;
     private final SqlEngine sqlEngine;
     private final Certifier certifier;
     private final Replayer replayer;
@@ -33,6 +34,7 @@ final class TransactionProcessor {
             ClusterRecord record,
             AdvisoryLockTable locks,
             TableWatches watches,
+            ChangeCapture changes,
             SqlEngine sqlEngine,
             Replayer replayer,
             boolean isOracleEnabled) {
@@ -40,6 +42,7 @@ final class TransactionProcessor {
         this.record = record;
         this.locks = locks;
         this.watches = watches;
+        this.changes = changes;
         this.sqlEngine = sqlEngine;
         this.certifier = new Certifier(writer);
         this.replayer = replayer;
@@ -52,6 +55,7 @@ final class TransactionProcessor {
 
     Outcome process(int originSiteId, Message.Commit commit) {
         certifier.beginTransaction();
+        changes.beginTransaction(commit);
 
         SqlException refusal = RequestTable.findRefusal(writer, record, commit);
         if (refusal == null) {
@@ -83,6 +87,7 @@ final class TransactionProcessor {
                 indexCatchUp = null;
                 applyComputedWrites(entries);
             }
+            changes.endTransaction();
         }
         record.digest = Hashes.chain(record.digest, isCommitted ? 1 : 0);
         return outcome;
@@ -152,7 +157,7 @@ final class TransactionProcessor {
             replayer.verify(commit, writer);
         }
         for (int index = 0; index < steps.size(); index++) {
-            applyWrites(steps.get(index).writes());
+            applyWrites(steps.get(index).writes(), steps.get(index).reads());
         }
         return Outcome.Applied.INSTANCE;
     }
@@ -170,7 +175,7 @@ final class TransactionProcessor {
             record.digest = Hashes.chain(record.digest, Hashes.hashBytes(write.key()));
             record.digest = Hashes.chain(record.digest, value == null ? -1 : Hashes.hashBytes(value));
         }
-        applyWrites(writes);
+        applyWrites(writes, List.of());
     }
 
     private Outcome processChunks(int originSiteId, Message.Commit commit) {
@@ -188,7 +193,7 @@ final class TransactionProcessor {
             if (changedRead != null) {
                 return createUnreplayableConflict(changedRead);
             }
-            applyWrites(step.writes());
+            applyWrites(step.writes(), List.of());
         }
         return Outcome.Applied.INSTANCE;
     }
@@ -197,7 +202,7 @@ final class TransactionProcessor {
         return new Outcome.Conflict(changedRead.key(), Outcome.Conflict.NOT_REPLAYABLE);
     }
 
-    private void applyWrites(List<Write> sentWrites) {
+    private void applyWrites(List<Write> sentWrites, List<Read> certifiedReads) {
         List<Write> writes = indexCatchUp == null
                 ? sentWrites
                 : sentWrites.stream()
@@ -205,6 +210,7 @@ final class TransactionProcessor {
                         .toList();
         watches.recordWrites(writes);
         for (int i = 0; i < writes.size(); i++) {
+            changes.captureWrite(writes.get(i), certifiedReads);
             writes.get(i).applyTo(writer);
         }
     }

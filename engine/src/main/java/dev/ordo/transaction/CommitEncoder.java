@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.EscrowCapture;
@@ -83,13 +84,22 @@ final class CommitEncoder {
         return steps;
     }
 
-    /** Returns the whole transaction as one step for plain certification, with reads and writes in key order. */
+    /** Returns the whole transaction as one step for plain certification, with its reads in key order. */
     static Step createPlainStep(RecordingTransaction transaction) {
         List<Read> reads = transaction.listReadsExcept(transaction.memberScans.findExemptReads());
         reads.removeIf(read -> read.kind() == Read.Kind.OWN_WRITE || read.kind() == Read.Kind.OWN_PRESENT);
 
         reads.sort(READ_ORDER);
-        return new Step(null, dropRepeatedReads(reads), transaction.getNetWrites());
+        // A subscriber checks its unique indexes row by row, so it needs the writes in their original order.
+        boolean keepsWriteOrder = !transaction.hasStructuralWrites()
+                && !transaction
+                        .loadCommittedCatalog()
+                        .getObjects(Publication.class)
+                        .isEmpty();
+        return new Step(
+                null,
+                dropRepeatedReads(reads),
+                keepsWriteOrder ? transaction.getWrites(0, transaction.getWriteCount()) : transaction.getNetWrites());
     }
 
     /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */

@@ -57,8 +57,8 @@ final class Committer {
                 transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
         List<Step> steps = List.of();
         List<byte[]> chunks = List.of();
+        site.heapLimit.checkTransactionSize(transaction);
         if (transaction.isLarge()) {
-            site.heapLimit.checkTransactionSize(transaction);
             chunks = CommitEncoder.encodeChunks(
                     refineReads(List.of(CommitEncoder.createPlainStep(transaction)), transaction, ranges)
                             .getFirst());

@@ -46,6 +46,7 @@ public final class Engine implements AutoCloseable {
     private static final long IDLE_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final SiteServices site;
+    private final ExportedSnapshots exportedSnapshots = new ExportedSnapshots();
 
     /** Used by the apply thread only. */
     private List<DecodedEntry> unpublishedEntries = new ArrayList<>();
@@ -111,6 +112,14 @@ public final class Engine implements AutoCloseable {
     /** Prepares a shutdown, once the sessions have ended. */
     public void detachClients() {
         site.scheduler.schedule(site.attachments::detachAllClients, 0);
+    }
+
+    public ReplicationSlots openSlots(ClientContext client) {
+        return new ReplicationSlots(site, client);
+    }
+
+    public ExportedSnapshots getExportedSnapshots() {
+        return exportedSnapshots;
     }
 
     public Connection openConnection(ClientContext client) {

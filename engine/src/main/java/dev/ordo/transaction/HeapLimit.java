@@ -5,6 +5,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.HeapSizeTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.StateMachine;
@@ -15,6 +16,7 @@ import java.util.Objects;
 final class HeapLimit {
     private static final int HEAP_DIVISOR = 3;
     private static final long KEY_OVERHEAD_BYTES = 100;
+    private static final long MAX_UNCHECKED_STREAM_BYTES = 1 << 20;
 
     private final SiteServices site;
     private boolean isDeclared;
@@ -36,9 +38,23 @@ final class HeapLimit {
         }
     }
 
+    private long estimateStreamBytes(RecordingTransaction transaction) {
+        CapturedTables tables = site.stateMachine.getCapturedTables();
+        return tables == null
+                ? 0
+                : transaction.getWrites(0, transaction.getWriteCount()).stream()
+                        .mapToLong(write -> tables.estimateBytes(write, transaction.getSnapshot()))
+                        .sum();
+    }
+
     /** Raises 54000 if transaction is too large. It may read the disk. */
     void checkTransactionSize(RecordingTransaction transaction) {
-        long byteCount = transaction.getWriteByteCount() + transaction.getWriteCount() * KEY_OVERHEAD_BYTES;
+        long streamByteCount = estimateStreamBytes(transaction);
+        if (!transaction.isLarge() && streamByteCount <= MAX_UNCHECKED_STREAM_BYTES) {
+            return;
+        }
+        long byteCount =
+                streamByteCount + transaction.getWriteByteCount() + transaction.getWriteCount() * KEY_OVERHEAD_BYTES;
         try (Snapshot state = site.store.acquireSnapshot()) {
             for (Configuration.Site member : Objects.requireNonNull(StateMachine.readOrderState(state))
                     .getConfiguration()

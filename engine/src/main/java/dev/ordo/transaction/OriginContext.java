@@ -80,6 +80,9 @@ final class OriginContext implements ExecutionContext {
     private boolean isNonBlocking;
     private boolean hasSideEffects;
 
+    /** 0 until it is first asked for. */
+    private long transactionId;
+
     private long @Nullable [] repeatedValues;
     private @Nullable String replayObstacle;
     private @Nullable String deniedConstruct;
@@ -328,6 +331,12 @@ final class OriginContext implements ExecutionContext {
     @Override
     public long nextRandomLong() {
         return capture(CapturedValues.RANDOM_BITS, connection.site.nextRandomLong());
+    }
+
+    /** Returns a number that no other transaction of the cluster gets. */
+    long getTransactionId() {
+        transactionId = transactionId != 0 ? transactionId : connection.site.rowIds.nextId();
+        return transactionId;
     }
 
     @Override

@@ -30,7 +30,7 @@ final class SiteFunctions {
     private static final long MIN_REQUEST_RETENTION_SECONDS = 10;
 
     @FunctionalInterface
-    private interface Body {
+    interface Body {
         @Nullable
         Object call(Object[] arguments, Connection connection);
     }
@@ -54,6 +54,10 @@ final class SiteFunctions {
         addActivityFunctions();
         addSizeFunctions();
         addClusterFunctions();
+        SlotAdministration.addFunctions(this);
+        register(
+                new SiteObjects.Function("pg_current_xact_id", List.of(), Types.XID8, false),
+                (_, context) -> context.getTransactionId());
         for (SiteFunction function : extraFunctions) {
             add(function.signature(), (arguments, connection) -> function.body().call(arguments, connection.client));
         }
@@ -190,11 +194,11 @@ final class SiteFunctions {
                         connection.site, ((Long) arguments[0]).intValue(), isMember));
     }
 
-    private void add(String name, List<SqlType> argumentTypes, SqlType resultType, Body body) {
+    void add(String name, List<SqlType> argumentTypes, SqlType resultType, Body body) {
         add(new SiteObjects.Function(name, argumentTypes, resultType, false), body);
     }
 
-    private void add(SiteObjects.Function signature, Body body) {
+    void add(SiteObjects.Function signature, Body body) {
         register(signature, (arguments, context) -> body.call(arguments, context.getConnection()));
     }
 

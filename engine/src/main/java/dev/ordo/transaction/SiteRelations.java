@@ -59,6 +59,7 @@ final class SiteRelations {
                             new ResultColumn("client", Types.TEXT))),
             new SiteObjects.Relation(
                     STATISTICS, List.of(new ResultColumn("name", Types.TEXT), new ResultColumn("value", Types.INT8))),
+            SlotAdministration.RELATION,
             ReplicaAdministration.RELATION);
 
     private SiteRelations() {}
@@ -70,6 +71,7 @@ final class SiteRelations {
             case ActivityRelations.ACTIVITY -> new ActivityRelations(context.getConnection()).readSessions();
             case ActivityRelations.STATEMENTS -> new ActivityRelations(context.getConnection()).readStatements();
             case ReplicaAdministration.RELATION_NAME -> ReplicaAdministration.readRows(site);
+            case SlotAdministration.RELATION_NAME -> SlotAdministration.readRows(site);
             case SITES -> readSites(site);
             case HOT_ROWS -> readHotRows(site, context);
             case STATISTICS -> readStatistics(site);

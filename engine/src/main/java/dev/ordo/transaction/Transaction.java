@@ -115,6 +115,24 @@ public final class Transaction {
         return snapshotSeqno;
     }
 
+    /** Throws if it is too late for {@link #importSnapshot}. */
+    public void checkNoSnapshot() {
+        if (recording != null) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "a snapshot must be set before the transaction's first query");
+        }
+    }
+
+    /** Makes the transaction a holder of snapshot, and run on it. */
+    public void importSnapshot(SharedSnapshot snapshot) {
+        checkNoSnapshot();
+        snapshotSeqno = snapshot.getSeqno();
+        snapshotNanos = site.scheduler.getNanoTime();
+        advance = new SnapshotAdvance(site, snapshotNanos, false);
+        snapshot.addHolder();
+        recording = new RecordingTransaction(site, snapshot, snapshot, ReadMode.BLOCKING, options.isReadOnly());
+    }
+
     /** Returns whether the transaction has written anything. */
     public boolean hasWrites() {
         return recording != null && recording.getWriteCount() > 0;

@@ -38,6 +38,8 @@ class MessageCodecTest {
                 new Message.Lease(0, 1, 0, 0, false, true, 123_456_789),
                 new Message.FinalizeUpgrade(4),
                 new Message.DeclareHeap(1L << 33),
+                new Message.ChangeSlot(SlotTable.Action.RENEW, "slot", -7, 1L << 40),
+                new Message.SetStreamRetention(1L << 33),
                 new Message.Barrier(),
                 new Message.WatchTable(300),
                 new Message.SetReplicaMembership(254, true),

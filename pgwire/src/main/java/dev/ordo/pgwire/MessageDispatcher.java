@@ -2,6 +2,7 @@ package dev.ordo.pgwire;
 
 import static dev.ordo.pgwire.MessageReader.createProtocolError;
 
+import dev.ordo.session.ChangeSender;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.Formats;
 import dev.ordo.sql.error.SqlException;
@@ -34,6 +35,18 @@ final class MessageDispatcher {
             }
         } catch (SqlException e) {
             session.rejectMessage(e, type == 'Q' || type == 'F');
+        }
+    }
+
+    /** Handles the current message of {@code reader} during a change stream. */
+    static void dispatchDuringStream(MessageReader reader, ChangeSender sender) {
+        switch (reader.getMessageType()) {
+            case 'd' -> sender.handleFeedback(reader.readBytes(reader.getRemainingLength()));
+            case 'c', 'X' -> sender.requestEnd();
+            case 'H' -> {}
+            default ->
+                throw createProtocolError(
+                        "unexpected message type %c during START_REPLICATION".formatted(reader.getMessageType()));
         }
     }
 

@@ -197,6 +197,11 @@ final class MessageWriter implements ResponseWriter {
     }
 
     @Override
+    public void writeCopyBothResponse() {
+        writeCopyResponse('W', false, 0);
+    }
+
+    @Override
     public void writeCopyData(ByteWriter data) {
         int start = beginMessage('d');
         buffer.writeBytes(data.array(), 0, data.size());

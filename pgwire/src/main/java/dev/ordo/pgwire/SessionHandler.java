@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import dev.ordo.session.ChangeSender;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.Suspension;
 import dev.ordo.sql.error.SqlException;
@@ -121,6 +122,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     @Override
     void processInput() {
+        if (state != State.ON_WORKER && !isClosing && session.getChangeSender() != null) {
+            handleStreamInput(session.getChangeSender());
+        }
         if (state == State.READY && !isClosing) {
             try {
                 handleMessages();
@@ -132,6 +136,18 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         if (shouldPauseReading != isReadingPaused) {
             isReadingPaused = shouldPauseReading;
             channel.config().setAutoRead(!shouldPauseReading);
+        }
+    }
+
+    /** A consumer confirms positions while it is sent changes, and also while it does not read them. */
+    private void handleStreamInput(ChangeSender sender) {
+        try {
+            while (!sender.isEndRequested() && reader.nextMessage(MAX_WAITING_INPUT_BYTES)) {
+                MessageDispatcher.dispatchDuringStream(reader, sender);
+                startIdleTimeout();
+            }
+        } catch (SqlException e) {
+            closeWithError(e);
         }
     }
 

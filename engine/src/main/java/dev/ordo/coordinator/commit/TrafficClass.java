@@ -15,7 +15,8 @@ public enum TrafficClass {
 
     public static TrafficClass classifyMessage(Message message, int byteCount) {
         return switch (message) {
-            case Message.Lease _, Message.Barrier _, Message.Attach _, Message.Detach _ -> CONTROL;
+            case Message.Lease _, Message.Barrier _, Message.Attach _, Message.Detach _, Message.ChangeSlot _ ->
+                CONTROL;
             case Message.Chunk _, Message.DiscardChunks _ -> BULK;
             case Message.Commit commit when commit.chunkCount() > 0 || byteCount >= MIN_BULK_BYTES -> BULK;
             default -> TRANSACTION;

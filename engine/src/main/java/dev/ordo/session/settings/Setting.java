@@ -91,6 +91,8 @@ public enum Setting {
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
     MAX_INDEX_KEYS("max_index_keys", "32", null),
     MAX_PREPARED_TRANSACTIONS("max_prepared_transactions", "0", null),
+    WAL_LEVEL("wal_level", "logical", null),
+    DATA_DIRECTORY_MODE("data_directory_mode", "0700", null),
     SERVER_ENCODING("server_encoding", "UTF8", null),
     SERVER_VERSION("server_version", "15.0", null),
     SERVER_VERSION_NUM("server_version_num", "150000", null);

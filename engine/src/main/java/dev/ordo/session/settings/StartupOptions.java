@@ -10,12 +10,22 @@ import java.util.regex.Pattern;
 
 /** Extracts settings from the parameters of a start-up packet. */
 public final class StartupOptions {
-    private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options");
+    private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options", "replication");
 
     /** Arguments are separated by white space, and a backslash escapes the next character. */
     private static final Pattern ARGUMENT = Pattern.compile("(?:\\\\.|[^\\s\\\\])++");
 
     private StartupOptions() {}
+
+    /** Returns whether the client asks for a logical replication connection. */
+    public static boolean isReplication(Map<String, String> parameters) {
+        String value = parameters.getOrDefault("replication", "off");
+        if (!value.equals("database") && SettingParsers.parseBoolean(value).equals("on")) {
+            throw SqlException.unsupported("physical replication")
+                    .withHint("For the change stream, use replication=database.");
+        }
+        return value.equals("database");
+    }
 
     /** Returns the settings in {@code options} ({@code -c name=value} or {@code --name=value}), then the others. */
     public static Map<String, String> extractSettings(Map<String, String> parameters) {
@@ -38,9 +48,6 @@ public final class StartupOptions {
                     argument.substring(2, separatorIndex).replace('-', '_'), argument.substring(separatorIndex + 1));
         }
         parameters.forEach((name, value) -> {
-            if (name.equals("replication")) {
-                throw SqlException.unsupported("a replication connection");
-            }
             if (!CONNECTION_PARAMETERS.contains(name)) {
                 settings.put(name, value);
             }

@@ -53,6 +53,9 @@ public sealed interface AlterTableAction {
     /** DISABLE TRIGGER ALL, which in PostgreSQL also suspends foreign keys. */
     record DisableTriggers() implements AlterTableAction {}
 
+    /** REPLICA IDENTITY FULL or DEFAULT. */
+    record SetReplicaIdentity(boolean isFull) implements AlterTableAction {}
+
     /** VALIDATE CONSTRAINT. */
     record ValidateConstraint(String name) implements AlterTableAction {}
 }

@@ -102,6 +102,19 @@ public sealed interface DdlStatement extends Statement {
         }
     }
 
+    /** CREATE PUBLICATION. {@code operations} is the value of the parameter {@code publish}, if there is one. */
+    record CreatePublication(
+            String name,
+            boolean hasAllTables,
+            List<QualifiedName> tables,
+            @Nullable String operations) implements DdlStatement {}
+
+    /** {@code ALTER PUBLICATION name action TABLE tables}; the action is {@code add}, {@code set} or {@code drop}. */
+    record AlterPublicationTables(String name, String action, List<QualifiedName> tables) implements DdlStatement {}
+
+    /** ALTER PUBLICATION with parameters; see {@link CreatePublication}. */
+    record AlterPublicationParameters(String name, @Nullable String operations) implements DdlStatement {}
+
     /** CREATE EXTENSION. */
     record CreateExtension(String name) implements DdlStatement {}
 
@@ -146,6 +159,7 @@ public sealed interface DdlStatement extends Statement {
     record RoleOptions(
             @Nullable Boolean isSuperuser,
             @Nullable Boolean canLogin,
+            @Nullable Boolean canReplicate,
             @Nullable String password,
             @Nullable Integer connectionLimit,
             List<String> inRoles) {

@@ -35,6 +35,7 @@ public record ObjectName(
         /** A function or a procedure. */
         ROUTINE,
         ROLE,
+        PUBLICATION,
         COLUMN,
         CONSTRAINT,
         DATABASE,

@@ -44,6 +44,9 @@ public sealed interface SessionStatement extends Statement {
      */
     record SetVariable(String name, List<String> values, boolean isLocal) implements SessionStatement {}
 
+    /** SET TRANSACTION SNAPSHOT. */
+    record SetSnapshot(String name) implements SessionStatement {}
+
     /** RESET; a null {@code name} is ALL. */
     record ResetVariable(@Nullable String name) implements SessionStatement {}
 

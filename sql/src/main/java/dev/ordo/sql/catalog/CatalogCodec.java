@@ -37,7 +37,8 @@ public final class CatalogCodec {
             Sequence.class,
             Routine.class,
             Comment.class,
-            SchemaChange.class);
+            SchemaChange.class,
+            Publication.class);
 
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)

@@ -49,6 +49,7 @@ final class ObjectIndex {
             case Relation relation -> keys.add(new NameKey(Relation.class, relation.schemaOid(), relation.name()));
             case SchemaObject named -> keys.add(new NameKey(named.getClass(), named.schemaOid(), named.name()));
             case Comment comment -> keys.add(new ReferenceKey(Comment.class, comment.objectOid(), comment.columnId()));
+            case Publication publication -> keys.add(new NameKey(Publication.class, 0, publication.name()));
             case SchemaChange _ -> {}
         }
         if (object instanceof Sequence sequence) {

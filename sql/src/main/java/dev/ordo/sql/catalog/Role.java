@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     role has no password
  * @param connectionLimit the most sessions at one site, or null for any number
  * @param settings the defaults of its sessions, by name in lower case
+ * @param canReplicate whether it may use slots and read the change stream; not inherited
  */
 public record Role(
         int oid,
@@ -25,7 +26,8 @@ public record Role(
         @Nullable String passwordVerifier,
         List<Integer> memberOf,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer connectionLimit,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> settings)
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> settings,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean canReplicate)
         implements CatalogObject {
     /** The grantee that stands for every role. */
     public static final int PUBLIC_OID = 0;
@@ -45,7 +47,7 @@ public record Role(
             boolean canCreateSchemas,
             @Nullable String passwordVerifier,
             List<Integer> memberOf) {
-        this(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf, null, Map.of());
+        this(oid, name, isSuperuser, canLogin, canCreateSchemas, passwordVerifier, memberOf, null, Map.of(), false);
     }
 
     /** Returns {@code connectionLimit}, or -1 for none. */
@@ -63,7 +65,8 @@ public record Role(
                 passwordVerifier,
                 memberOf,
                 connectionLimit,
-                newSettings);
+                newSettings,
+                canReplicate);
     }
 
     public Role withName(String newName) {
@@ -76,12 +79,22 @@ public record Role(
                 passwordVerifier,
                 memberOf,
                 connectionLimit,
-                settings);
+                settings,
+                canReplicate);
     }
 
     public Role withSchemaCreation(boolean isAllowed) {
         return new Role(
-                oid, name, isSuperuser, canLogin, isAllowed, passwordVerifier, memberOf, connectionLimit, settings);
+                oid,
+                name,
+                isSuperuser,
+                canLogin,
+                isAllowed,
+                passwordVerifier,
+                memberOf,
+                connectionLimit,
+                settings,
+                canReplicate);
     }
 
     public Role withMemberships(List<Integer> newMemberOf) {
@@ -94,7 +107,8 @@ public record Role(
                 passwordVerifier,
                 newMemberOf,
                 connectionLimit,
-                settings);
+                settings,
+                canReplicate);
     }
 
     @Override

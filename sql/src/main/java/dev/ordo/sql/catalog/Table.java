@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.SourceExpression;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastColumnId the highest column id ever assigned
  * @param indexes all indexes, the clustered one included, in order of creation
+ * @param hasFullIdentity whether it has REPLICA IDENTITY FULL
  */
 public record Table(
         ObjectHeader header,
@@ -23,7 +25,8 @@ public record Table(
         List<Column> columns,
         List<Index> indexes,
         List<CheckConstraint> checks,
-        List<ForeignKey> foreignKeys)
+        List<ForeignKey> foreignKeys,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFullIdentity)
         implements Relation {
 
     /** Returns the index whose key is the key of the rows, or null if that is a hidden row id. */
@@ -49,6 +52,15 @@ public record Table(
             }
         }
         return null;
+    }
+
+    /** Returns the index by which the change stream identifies a row, or null if it uses all columns. */
+    public @Nullable Index findIdentityIndex() {
+        return hasFullIdentity ? null : findPrimaryKey();
+    }
+
+    public Table withFullIdentity(boolean isFull) {
+        return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, isFull);
     }
 
     /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
@@ -154,18 +166,18 @@ public record Table(
 
     @Override
     public Table withHeader(ObjectHeader newHeader) {
-        return new Table(newHeader, storageId, lastColumnId, columns, indexes, checks, foreignKeys);
+        return new Table(newHeader, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity);
     }
 
     public Table withStorage(int newStorageId, List<Index> newIndexes) {
-        return new Table(header, newStorageId, lastColumnId, columns, newIndexes, checks, foreignKeys);
+        return new Table(header, newStorageId, lastColumnId, columns, newIndexes, checks, foreignKeys, hasFullIdentity);
     }
 
     public Table withColumns(List<Column> newColumns) {
         int newLastColumnId = newColumns.isEmpty()
                 ? lastColumnId
                 : Math.max(lastColumnId, newColumns.getLast().id());
-        return new Table(header, storageId, newLastColumnId, newColumns, indexes, checks, foreignKeys);
+        return new Table(header, storageId, newLastColumnId, newColumns, indexes, checks, foreignKeys, hasFullIdentity);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -173,10 +185,10 @@ public record Table(
     }
 
     public Table withChecks(List<CheckConstraint> newChecks) {
-        return new Table(header, storageId, lastColumnId, columns, indexes, newChecks, foreignKeys);
+        return new Table(header, storageId, lastColumnId, columns, indexes, newChecks, foreignKeys, hasFullIdentity);
     }
 
     public Table withForeignKeys(List<ForeignKey> newForeignKeys) {
-        return new Table(header, storageId, lastColumnId, columns, indexes, checks, newForeignKeys);
+        return new Table(header, storageId, lastColumnId, columns, indexes, checks, newForeignKeys, hasFullIdentity);
     }
 }

@@ -98,7 +98,7 @@ public final class WireFormat {
                 int length = in.remaining();
                 yield TextFormat.parse(type, Utf8.decode(in.array(), in.skip(length), length), context);
             }
-            case OBJECT_ID -> Integer.toUnsignedLong(in.readInt());
+            case OBJECT_ID -> type.length() == Long.BYTES ? in.readLong() : Integer.toUnsignedLong(in.readInt());
             case BOOLEAN -> in.readBoolean();
             case FLOAT ->
                 type.length() == 4

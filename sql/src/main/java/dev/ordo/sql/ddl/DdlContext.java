@@ -31,6 +31,7 @@ import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,7 +86,17 @@ final class DdlContext {
     }
 
     SqlType getType(TypeName name) {
-        return getCatalog().getType(name, searchPath);
+        SqlType type = getCatalog().getType(name, searchPath);
+        checkTypeVersion(type);
+        return type;
+    }
+
+    /** Throws if a site may be unable to decode a catalog that has type. */
+    void checkTypeVersion(SqlType type) {
+        if (Types.getMinClusterVersion(type) > execution.getClusterVersion()) {
+            throw SqlException.unsupported(
+                    "the type %s below cluster version %d".formatted(type, Types.getMinClusterVersion(type)));
+        }
     }
 
     Role getRole(String name) {

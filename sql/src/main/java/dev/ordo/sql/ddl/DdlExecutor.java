@@ -4,6 +4,8 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 
@@ -49,6 +51,10 @@ public final class DdlExecutor {
             case DdlStatement.ChangeSchema change -> new ObjectCommands(context).changeSchema(change);
             case DdlStatement.Comment comment -> new ObjectCommands(context).setComment(comment);
             case DdlStatement.Drop drop -> new DropCommands(context, drop.cascade()).drop(drop);
+            case DdlStatement.CreatePublication create -> new PublicationCommands(context).createPublication(create);
+            case DdlStatement.AlterPublicationTables alter -> new PublicationCommands(context).alterTables(alter);
+            case DdlStatement.AlterPublicationParameters alter ->
+                new PublicationCommands(context).alterParameters(alter);
             case DdlStatement.CreateRole create -> new RoleCommands(context).createRole(create);
             case DdlStatement.AlterRole alter -> new RoleCommands(context).alterRole(alter);
             case DdlStatement.SetRoleSetting set -> new RoleCommands(context).setSetting(set);
@@ -66,6 +72,11 @@ public final class DdlExecutor {
         }
         if (statement instanceof DdlStatement.Drop drop && drop.cascade()) {
             context.getCatalog().getObjects(Table.class).forEach(EscrowCommands::checkColumns);
+        }
+        if (context.execution.getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
+            context.getCatalog()
+                    .getObjects(Relation.class)
+                    .forEach(relation -> relation.columns().forEach(column -> context.checkTypeVersion(column.type())));
         }
         return commandTag;
     }
@@ -91,6 +102,9 @@ public final class DdlExecutor {
             case DdlStatement.ChangeSchema change -> "ALTER " + change.object().kind();
             case DdlStatement.Comment _ -> "COMMENT";
             case DdlStatement.Drop drop -> "DROP " + drop.objects().getFirst().kind();
+            case DdlStatement.CreatePublication _ -> "CREATE PUBLICATION";
+            case DdlStatement.AlterPublicationTables _, DdlStatement.AlterPublicationParameters _ ->
+                "ALTER PUBLICATION";
             case DdlStatement.CreateRole _ -> "CREATE ROLE";
             case DdlStatement.AlterRole _, DdlStatement.SetRoleSetting _ -> "ALTER ROLE";
             case DdlStatement.ChangeMembership change -> change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE";

@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -59,6 +60,7 @@ final class DropCommands {
             switch (object) {
                 case TableIndex(Table table, Index index) -> dropMember(table.oid(), index);
                 case Schema schema -> dropSchema(schema);
+                case Publication publication -> removeObject(publication.oid());
                 case Role role -> {
                     new RoleCommands(context).prepareDrop(role);
                     removeObject(role.oid());
@@ -108,6 +110,7 @@ final class DropCommands {
             table.indexes().forEach(index -> dropComment(index.oid(), 0));
             table.indexes().forEach(index -> dropComment(index.oid(), Comment.KEY_CONSTRAINT));
             table.getConstraints().forEach(constraint -> dropComment(constraint.oid(), 0));
+            new PublicationCommands(context).removeTable(table.oid());
             removeObject(table.oid());
             table.columns().forEach(column -> dropColumnAttachments(table, column));
         } else {

@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
@@ -43,6 +44,7 @@ final class ObjectCommands {
         switch (resolver.findOwnedObject(statement.object(), statement.ifExists())) {
             case TableIndex(var table, var index) ->
                 new ConstraintCommands(context).renameMember(table, index, newName);
+            case Publication publication -> new PublicationCommands(context).renamePublication(publication, newName);
             case Role role -> new RoleCommands(context).renameRole(role, newName);
             case Schema schema -> {
                 new SchemaCommands(context).checkSchemaName(newName, false);
@@ -140,6 +142,8 @@ final class ObjectCommands {
                     .checkPrivilege(context.getCatalog().getSchema(object.schemaOid()), Privilege.CREATE);
         }
         switch (found) {
+            case Publication publication ->
+                context.editor.put(publication.withNameAndOwner(publication.name(), owner.oid()));
             case Schema schema ->
                 context.editor.put(new Schema(schema.oid(), schema.name(), owner.oid(), schema.grants()));
             case SchemaObject object ->

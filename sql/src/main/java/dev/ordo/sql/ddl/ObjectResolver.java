@@ -3,6 +3,7 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ObjectName.Kind;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
@@ -32,6 +33,7 @@ final class ObjectResolver {
             case SchemaObject schemaObject -> context.access.checkOwner(schemaObject);
             case TableIndex index -> context.access.checkOwner(index.table());
             case Schema schema -> context.access.checkOwner(schema);
+            case Publication publication -> new PublicationCommands(context).checkOwner(publication);
             case Role _ -> context.access.checkSuperuser("alter or drop roles");
             case null, default -> {}
         }
@@ -50,6 +52,7 @@ final class ObjectResolver {
         Object object = switch (name.kind()) {
             case TABLE, VIEW, SEQUENCE, INDEX, COLUMN, CONSTRAINT -> findRelation(name);
             case SCHEMA -> catalog.findSchema(simpleName);
+            case PUBLICATION -> Publication.findByName(catalog, simpleName);
             case ROLE ->
                 simpleName.equals(ObjectName.CURRENT_ROLE) ? context.access.getRole() : catalog.findRole(simpleName);
             case TYPE -> catalog.findEnum(name.name(), context.searchPath);

@@ -6,6 +6,7 @@ import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Grant;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -65,6 +66,7 @@ final class RoleCommands {
         if (role.oid() != context.access.getRole().oid()
                 || options.isSuperuser() != null
                 || options.canLogin() != null
+                || options.canReplicate() != null
                 || options.connectionLimit() != null) {
             context.access.checkSuperuser("alter a role, other than its own password");
         }
@@ -115,6 +117,9 @@ final class RoleCommands {
         if (connectionLimit >= 0) {
             checkClusterVersion("CONNECTION LIMIT");
         }
+        if (Boolean.TRUE.equals(options.canReplicate())) {
+            checkClusterVersion("REPLICATION");
+        }
         context.editor.put(new Role(
                 role.oid(),
                 role.name(),
@@ -124,7 +129,8 @@ final class RoleCommands {
                 options.password() == null ? role.passwordVerifier() : createVerifier(options.password()),
                 role.memberOf(),
                 connectionLimit < 0 ? null : connectionLimit,
-                role.settings()));
+                role.settings(),
+                Objects.requireNonNullElse(options.canReplicate(), role.canReplicate())));
         checkAdministratorRemains(Role.PUBLIC_OID);
     }
 
@@ -210,6 +216,9 @@ final class RoleCommands {
                     object.header().ownerOid(),
                     object.header().grants(),
                     AccessControl.describeKind(object) + " " + object.name());
+        }
+        for (Publication publication : catalog.getObjects(Publication.class)) {
+            checkIndependent(role, publication.ownerOid(), List.of(), "publication " + publication.name());
         }
         for (Role member : catalog.getObjects(Role.class)) {
             if (member.memberOf().contains(role.oid())) {

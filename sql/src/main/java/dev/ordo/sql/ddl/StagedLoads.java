@@ -6,6 +6,7 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
@@ -32,13 +33,14 @@ public final class StagedLoads {
 
     /**
      * Hides the insertedRowCount rows that the transaction has inserted, and returns the oid of the load. Returns 0 if
-     * the table has other rows, is being changed, or has a foreign key, whose parent rows could be deleted meanwhile.
+     * the table has other rows, is being changed, is published, or has a foreign key, whose parent rows could be deleted meanwhile.
      */
     public int tryBegin(int tableOid, int insertedRowCount) {
         Table table = context.getTable(tableOid);
         SchemaChangeCommands changes = new SchemaChangeCommands(context);
         // The second scan puts the table's emptiness into the read set, where only a staged load needs it.
         if (!table.foreignKeys().isEmpty()
+                || isPublished(table)
                 || !changes.getChangesOn(tableOid).stream().allMatch(SchemaChange::isLoad)
                 || context.support.withUnrecordedReads().hasMoreRowsThan(table, insertedRowCount)
                 || context.support.hasMoreRowsThan(table, insertedRowCount)) {
@@ -70,9 +72,20 @@ public final class StagedLoads {
                                     .formatted(table.name()))
                     .withHint("Nothing was loaded. Run the COPY again.");
         }
+        if (isPublished(table)) {
+            throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: \"%s\" was published during COPY".formatted(table.name()))
+                    .withHint("Nothing was loaded. Run the COPY again.");
+        }
         context.editor.put(getStagedTable(load));
         new SchemaChangeCommands(context)
                 .removeChange(SchemaChange.createLoad(loadOid, table.oid(), getStorageIds(table)));
+    }
+
+    /** The change stream would miss the rows of hidden storage. */
+    private boolean isPublished(Table table) {
+        return !Publication.listByTable(context.getCatalog(), table.oid()).isEmpty();
     }
 
     private SchemaChange getLoad(int loadOid) {

@@ -83,7 +83,8 @@ final class TableCommands {
                 List.copyOf(tableColumns),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                false);
         context.editor.put(table);
         return table;
     }
@@ -165,6 +166,8 @@ final class TableCommands {
             case AlterTableAction.SetExpression set -> columns.setExpression(table, set);
             case AlterTableAction.SetEscrow set -> EscrowCommands.setEscrow(context, table, set);
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
+            case AlterTableAction.SetReplicaIdentity identity ->
+                new PublicationCommands(context).setIdentity(table, identity.isFull());
             case AlterTableAction.DisableTriggers _ -> {
                 if (!table.foreignKeys().isEmpty()
                         || !context.getCatalog().getReferencingKeys(table.oid()).isEmpty()) {

@@ -167,7 +167,7 @@ public final class TableLayout {
 
     /** Decodes the leading columns of a key into slots, and skips those whose slot is -1. */
     public record KeyDecoder(int offset, Index.Key[] keys, int[] slots) {
-        void decode(byte[] key, @Nullable Object[] target) {
+        public void decode(byte[] key, @Nullable Object[] target) {
             if (slots.length > 0) {
                 ByteReader in = new ByteReader(key, offset, key.length - offset);
                 for (int i = 0; i < slots.length; i++) {

@@ -29,6 +29,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 
@@ -59,6 +60,8 @@ final class ComparisonOperators {
                 JSONB,
                 OID,
                 Types.XID,
+                Types.XID8,
+                Types.PG_LSN,
                 ANYENUM,
                 ANYARRAY)) {
             registerPair(all, type, type);
@@ -67,6 +70,9 @@ final class ComparisonOperators {
         registerPair(all, FLOAT4, FLOAT8);
         registerPair(all, FLOAT8, FLOAT4);
         registerPair(all, RECORD, RECORD);
+        all.define("pg_wal_lsn_diff", NUMERIC, Types.PG_LSN, Types.PG_LSN)
+                .binary((Long left, Long right) -> BigDecimal.valueOf(left - right));
+        all.addAlias("-", "pg_wal_lsn_diff");
     }
 
     private static void registerPair(Definitions all, SqlType left, SqlType right) {

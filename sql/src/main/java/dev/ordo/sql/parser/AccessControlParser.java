@@ -30,6 +30,7 @@ final class AccessControlParser {
     DdlStatement.RoleOptions parseRoleOptions(boolean impliesLogin) {
         Boolean isSuperuser = null;
         Boolean canLogin = impliesLogin ? true : null;
+        Boolean canReplicate = null;
         String password = null;
         Integer connectionLimit = null;
         List<String> inRoles = List.of();
@@ -39,7 +40,6 @@ final class AccessControlParser {
                     "the role option ",
                     "createdb",
                     "createrole",
-                    "replication",
                     "bypassrls",
                     "noinherit",
                     "valid",
@@ -51,6 +51,8 @@ final class AccessControlParser {
                 isSuperuser = tokens.next().is("superuser");
             } else if (tokens.isAtAny("login", "nologin")) {
                 canLogin = tokens.next().is("login");
+            } else if (tokens.isAtAny("replication", "noreplication")) {
+                canReplicate = tokens.next().is("replication");
             } else if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
                 password = tokens.accept("null") ? "" : tokens.expectString();
             } else if (tokens.accept("connection", "limit")) {
@@ -58,10 +60,10 @@ final class AccessControlParser {
             } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
                 inRoles = tokens.parseList(() -> parseRoleName(tokens));
             } else {
-                tokens.expectAny("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
+                tokens.expectAny("inherit", "nocreatedb", "nocreaterole", "nobypassrls");
             }
         }
-        return new DdlStatement.RoleOptions(isSuperuser, canLogin, password, connectionLimit, inRoles);
+        return new DdlStatement.RoleOptions(isSuperuser, canLogin, canReplicate, password, connectionLimit, inRoles);
     }
 
     private int parseConnectionLimit() {
@@ -125,6 +127,7 @@ final class AccessControlParser {
         if (!tokens.isAt("table") && !tokens.peek(1).isIdentifier()) {
             return Kind.TABLE;
         }
+        tokens.rejectAny("a privilege on ", "publication");
         return tokens.accept("database") ? Kind.DATABASE : new ObjectCommandParser(parser).parseKind("a privilege on");
     }
 

@@ -50,6 +50,8 @@ final class AlterParser {
             case SEQUENCE ->
                 new DdlStatement.AlterSequence(
                         object.name(), ifExists, new SequenceOptionParser(parser).parseOptions());
+            case PUBLICATION ->
+                new PublicationParser(tokens).parseAlter(object.name().name());
             case TYPE -> parseAlterEnum(object.name());
             case ROLE -> {
                 if (tokens.isAtAny("set", "reset")) {
@@ -107,6 +109,11 @@ final class AlterParser {
     }
 
     private AlterTableAction parseTableAction() {
+        if (tokens.accept("replica", "identity")) {
+            tokens.rejectAny("REPLICA IDENTITY ", "nothing", "using");
+            return new AlterTableAction.SetReplicaIdentity(
+                    tokens.expectAny("default", "full").equals("full"));
+        }
         tokens.rejectAny(
                 "ALTER TABLE ... ",
                 "enable",
@@ -118,7 +125,6 @@ final class AlterParser {
                 "inherit",
                 "attach",
                 "detach",
-                "replica",
                 "of",
                 "owner");
         tokens.reject("alter", "constraint");

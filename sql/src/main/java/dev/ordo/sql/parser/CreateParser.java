@@ -49,6 +49,9 @@ final class CreateParser {
         if (orReplace) {
             throw tokens.createSyntaxError();
         }
+        if (tokens.accept("publication")) {
+            return new PublicationParser(tokens).parseCreate();
+        }
         tokens.accept("unlogged");
         boolean isUnique = tokens.isAt("unique", "index") && tokens.accept("unique");
         String kind =

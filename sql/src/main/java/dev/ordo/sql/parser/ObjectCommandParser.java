@@ -33,7 +33,6 @@ final class ObjectCommandParser {
             "operator",
             "owned",
             "policy",
-            "publication",
             "recursive view",
             "rule",
             "server",
@@ -86,6 +85,7 @@ final class ObjectCommandParser {
                 "procedure",
                 "routine",
                 "role",
+                "publication",
                 "extension");
         return Kind.valueOf(keyword.toUpperCase(Locale.ROOT));
     }
@@ -93,7 +93,8 @@ final class ObjectCommandParser {
     ObjectName parseObjectName(Kind kind) {
         return switch (kind) {
             case ROLE -> new ObjectName(kind, QualifiedName.of(AccessControlParser.parseRoleName(tokens)));
-            case SCHEMA, DATABASE, EXTENSION -> new ObjectName(kind, QualifiedName.of(tokens.expectIdentifier()));
+            case SCHEMA, PUBLICATION, DATABASE, EXTENSION ->
+                new ObjectName(kind, QualifiedName.of(tokens.expectIdentifier()));
             case FUNCTION, PROCEDURE, ROUTINE ->
                 new ObjectName(kind, tokens.expectQualifiedName(), null, tokens.isAt("(") ? parseInputTypes() : null);
             case COLUMN -> parseColumnName();

@@ -138,8 +138,9 @@ final class SessionStatementParser {
             isLocal = !tokens.accept("session") && tokens.accept("local");
         }
         if (tokens.accept("transaction")) {
-            tokens.rejectAny("SET TRANSACTION ", "snapshot");
-            return new SessionStatement.SetTransaction(parseTransactionModes(), false);
+            return tokens.accept("snapshot")
+                    ? new SessionStatement.SetSnapshot(tokens.expectString())
+                    : new SessionStatement.SetTransaction(parseTransactionModes(), false);
         }
         tokens.reject("xml", "option");
         boolean hasKeywordSyntax =

@@ -19,6 +19,7 @@ import dev.ordo.sql.executor.Subquery;
 import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -261,6 +262,7 @@ final class Binder {
 
     SqlType resolveType(TypeName typeName) {
         SqlType type = catalog.getType(typeName, searchPath);
+        denyReplayBefore(Types.getMinClusterVersion(type), "the type " + type.name());
         SqlType baseType = type.isArray() ? type.elementType() : type;
         if (baseType.kind() == TypeKind.ENUM) {
             addDependency(baseType.oid(), 0);

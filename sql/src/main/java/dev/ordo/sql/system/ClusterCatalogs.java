@@ -67,7 +67,7 @@ final class ClusterCatalogs {
                 .addConstants("rolinherit bool", true)
                 .addConstants("rolcreaterole bool, rolcreatedb bool", false)
                 .add("rolcanlogin bool", Role::canLogin)
-                .addConstants("rolreplication bool", false)
+                .add("rolreplication bool", role -> role.canReplicate() || role.isSuperuser())
                 .add("rolconnlimit int4", Role::getMaxSessionCount)
                 .addConstants("rolpassword text", MASKED_PASSWORD)
                 .addConstants("rolvaliduntil timestamptz", null)
@@ -88,7 +88,8 @@ final class ClusterCatalogs {
                 .add("usesysid oid", Role::oid)
                 .addConstants("usecreatedb bool", false)
                 .add("usesuper bool", Role::isSuperuser)
-                .addConstants("userepl bool, usebypassrls bool", false)
+                .add("userepl bool", role -> role.canReplicate() || role.isSuperuser())
+                .addConstants("usebypassrls bool", false)
                 .addConstants("passwd text", MASKED_PASSWORD)
                 .addConstants("valuntil timestamptz", null)
                 .add("useconfig _text", ClusterCatalogs::formatSettings)
@@ -192,7 +193,8 @@ final class ClusterCatalogs {
                                 Map.entry("max_function_args", "100"),
                                 Map.entry("max_identifier_length", "63"),
                                 Map.entry("max_index_keys", "32"),
-                                Map.entry("server_encoding", "UTF8")))
+                                Map.entry("server_encoding", "UTF8"),
+                                Map.entry("wal_level", "logical")))
                 .add("name text", Map.Entry::getKey)
                 .add("setting text", Map.Entry::getValue)
                 .build();

@@ -83,14 +83,7 @@ final class EmptyCatalogs {
                 create(3256, "pg_policy", """
                         oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid,
                         polqual pg_node_tree, polwithcheck pg_node_tree"""),
-                create(6104, "pg_publication", """
-                        oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool,
-                        pubdelete bool, pubtruncate bool, pubviaroot bool"""),
                 create(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
-                create(
-                        6106,
-                        "pg_publication_rel",
-                        "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector"),
                 create(
                         3541,
                         "pg_range",

@@ -113,7 +113,9 @@ final class RelationCatalogs {
                 .add("relhastriggers bool", (catalog, entry) -> hasTriggers(catalog, entry.findTable()))
                 .addConstants("relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool", false)
                 .addConstants("relispopulated bool", true)
-                .add("relreplident char", entry -> entry.findTable() != null ? 'd' : 'n')
+                .add(
+                        "relreplident char",
+                        entry -> entry.findTable() != null ? (entry.findTable().hasFullIdentity() ? 'f' : 'd') : 'n')
                 .addConstants("relispartition bool", false)
                 .addConstants("relrewrite oid, relfrozenxid xid, relminmxid xid", 0)
                 .add(

@@ -54,6 +54,7 @@ public final class SystemFunctions {
         addSetReturningFunctions(functions);
         addAbsentFeatureFunctions(functions);
         PrivilegeFunctions.addAll(functions);
+        PublicationCatalogs.addFunctions(functions);
         InformationSchemaRoutines.addFunctions(functions);
         functions.add("pg_sequence_last_value", List.of(REGCLASS), Types.INT8, SystemFunctions::findLastValue);
         return functions.toList();
@@ -324,7 +325,6 @@ public final class SystemFunctions {
         functions.add("pg_size_pretty", List.of(Types.INT8), TEXT, call -> formatSize((Long) call.getValue(0)));
         functions.add("pg_tablespace_location", List.of(OID), TEXT, _ -> "");
 
-        functions.add("pg_relation_is_publishable", List.of(REGCLASS), BOOL, _ -> false);
         functions.add("pg_my_temp_schema", List.of(), OID, _ -> 0);
         functions.add("pg_is_other_temp_schema", List.of(OID), BOOL, _ -> false);
     }

@@ -2,6 +2,7 @@ package dev.ordo.sql.system;
 
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
@@ -25,6 +26,7 @@ final class SystemOids {
     static final int PG_ATTRDEF = 2604;
     static final int PG_CONSTRAINT = 2606;
     static final int PG_NAMESPACE = 2615;
+    static final int PG_PUBLICATION = 6104;
 
     private SystemOids() {}
 
@@ -36,6 +38,7 @@ final class SystemOids {
             case EnumDefinition _ -> PG_TYPE;
             case Schema _ -> PG_NAMESPACE;
             case Role _ -> PG_AUTHID;
+            case Publication _ -> PG_PUBLICATION;
             case null, default -> catalog.findIndex(oid) != null ? PG_CLASS : PG_CONSTRAINT;
         };
     }

@@ -12,6 +12,7 @@ public final class SystemRelations {
                     DependencyCatalogs.createAll(),
                     TypeCatalogs.createAll(),
                     ClusterCatalogs.createAll(),
+                    PublicationCatalogs.createAll(),
                     EmptyCatalogs.createAll(),
                     StatisticsCatalogs.createAll(),
                     InformationSchemaRoutines.createAll(),

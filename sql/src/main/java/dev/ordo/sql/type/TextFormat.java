@@ -127,6 +127,9 @@ public final class TextFormat {
     }
 
     private static long parseObjectId(SqlType type, String text, ValueContext context) {
+        if (type.length() == Long.BYTES) {
+            return type.isSameAs(Types.PG_LSN) ? Lsns.parse(text) : Numerics.parseInteger(Types.INT8, text);
+        }
         if (!isRegType(type) || (!text.isEmpty() && text.chars().allMatch(c -> c >= '0' && c <= '9'))) {
             return Numerics.parseInteger(type, text) & 0xFFFFFFFFL;
         }
@@ -136,7 +139,7 @@ public final class TextFormat {
 
     private static String formatObjectId(SqlType type, long oid, ValueContext context) {
         if (!isRegType(type)) {
-            return Long.toString(oid);
+            return type.isSameAs(Types.PG_LSN) ? Lsns.format(oid) : Long.toString(oid);
         }
         SqlType builtin = type.isSameAs(Types.REGTYPE) ? Types.findByOid((int) oid) : null;
         String name = oid == 0 ? "-" : builtin != null ? builtin.displayName() : context.findObjectName(type, oid);

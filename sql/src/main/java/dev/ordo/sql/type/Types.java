@@ -43,6 +43,8 @@ public final class Types {
     public static final SqlType JSONB = define(3802, 3807, "jsonb", TypeKind.JSONB, 'U', -1);
     public static final SqlType OID = define(26, 1028, "oid", TypeKind.OBJECT_ID, 'N', 4);
     public static final SqlType XID = define(28, 1011, "xid", TypeKind.OBJECT_ID, 'U', 4);
+    public static final SqlType XID8 = define(5069, 271, "xid8", TypeKind.OBJECT_ID, 'U', 8);
+    public static final SqlType PG_LSN = define(3220, 3221, "pg_lsn", TypeKind.OBJECT_ID, 'U', 8);
     public static final SqlType REGPROC = define(24, 1008, "regproc", TypeKind.OBJECT_ID, 'N', 4);
     public static final SqlType REGPROCEDURE = define(2202, 2207, "regprocedure", TypeKind.OBJECT_ID, 'N', 4);
     public static final SqlType REGCLASS = define(2205, 2210, "regclass", TypeKind.OBJECT_ID, 'N', 4);
@@ -79,6 +81,12 @@ public final class Types {
      */
     public static @Nullable SqlType findByName(String name) {
         return BY_NAME.get(name);
+    }
+
+    /** Returns the cluster version from which all sites know type, or 0 if they always do. */
+    public static int getMinClusterVersion(SqlType type) {
+        SqlType scalarType = type.isArray() ? type.elementType() : type;
+        return scalarType.isSameAs(PG_LSN) || scalarType.isSameAs(XID8) ? 3 : 0;
     }
 
     /** Returns every built-in type, arrays included, in OID order. */

@@ -1,0 +1,275 @@
+package dev.ordo.session;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.session.replication.RelationEncoder;
+import dev.ordo.session.replication.ReplicationCommand;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.Lsns;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.StreamLog;
+import dev.ordo.statemachine.StreamRecord;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.transaction.ReplicationSlots;
+import dev.ordo.transaction.SlotLease;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One run of START_REPLICATION: sends the {@link StreamLog} as pgoutput messages. It holds no snapshot while it waits. */
+public final class ChangeSender {
+    static final long CONSUMER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** Polling spares the apply thread a wake-up, and puts several transactions in each packet. */
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Bounds the time on one snapshot if the publications filter out most changes. */
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    private static final long MAX_UNAWAITED_OUTPUT_BYTES = 128 << 10;
+    private static final long FIRST_NORMAL_XID = 3;
+
+    private final SessionContext context;
+    private final TransactionBlock block;
+    private final ReplicationSlots slots;
+    private final SlotLease lease;
+    private final ReplicationCommand.StartReplication command;
+    private final Map<Integer, RelationEncoder> encodersByOid = new HashMap<>();
+    private final Set<Integer> describedOids = new HashSet<>();
+    private ByteWriter message = new ByteWriter();
+
+    /** The end of the last part that was read. */
+    private long readPosition;
+
+    /** The end of the last transaction that was read completely. */
+    private long sentPosition;
+
+    private boolean hasSentBegin;
+
+    /** The position of the output when the sender last waited for the consumer to read it. */
+    private long awaitedOutputPosition;
+
+    /** When the site last held its lease. */
+    private long currentNanos = System.nanoTime();
+
+    /** The seqno of the last snapshot whose log was read to its end. */
+    private long exhaustedSeqno;
+
+    private long feedbackNanos = System.nanoTime();
+    private long keepaliveNanos = feedbackNanos - KEEPALIVE_INTERVAL_NANOS;
+    private boolean isEndRequested;
+
+    ChangeSender(
+            SessionContext context,
+            TransactionBlock block,
+            ReplicationSlots slots,
+            SlotLease lease,
+            ReplicationCommand.StartReplication command) {
+        this.context = context;
+        this.block = block;
+        this.slots = slots;
+        this.lease = lease;
+        this.command = command;
+        checkCatalog();
+        try (Snapshot snapshot = slots.acquireSnapshot()) {
+            long endPosition = StreamLog.readEndPosition(snapshot);
+            if (command.position() > endPosition) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "the start position %s is after the end of the change stream at %s"
+                                        .formatted(Lsns.format(command.position()), Lsns.format(endPosition)))
+                        .withHint("The consumer has changes that this cluster lacks. Start again from a new snapshot.");
+            }
+            readPosition = StreamLog.findTransactionStart(
+                    snapshot,
+                    Math.max(command.position(), lease.readSlot(snapshot).confirmedPosition()));
+            sentPosition = readPosition;
+        }
+    }
+
+    /** Handles the content of the consumer's CopyData. */
+    public void handleFeedback(byte[] data) {
+        feedbackNanos = System.nanoTime();
+        if (data.length != 2 + 4 * Long.BYTES || data[0] != 'r') {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a standby status update");
+        }
+        long flushedPosition = new ByteReader(data, 1 + Long.BYTES, Long.BYTES).readLong();
+        lease.confirmPosition(Math.min(flushedPosition, sentPosition));
+        if (data[data.length - 1] != 0) {
+            keepaliveNanos = feedbackNanos - KEEPALIVE_INTERVAL_NANOS;
+        }
+    }
+
+    /** Handles the consumer's CopyDone. */
+    public void requestEnd() {
+        isEndRequested = true;
+    }
+
+    public boolean isEndRequested() {
+        return isEndRequested;
+    }
+
+    /** Sends the next changes, if there are any. */
+    Suspension sendChanges(ReadMode mode) {
+        context.checkInterrupted();
+        boolean isExhausted = context.engine.getAppliedSeqno() == exhaustedSeqno;
+        if (!isExhausted) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                return Suspension.WORKER;
+            }
+            isExhausted = sendBatch();
+        }
+        sendKeepaliveIfDue();
+        block.releaseOutput();
+        if (isExhausted && context.writer.getPosition() - awaitedOutputPosition < MAX_UNAWAITED_OUTPUT_BYTES) {
+            return new Suspension.Completion(slots.createTimer(POLL_INTERVAL_NANOS));
+        }
+        awaitedOutputPosition = context.writer.getPosition();
+        return Suspension.OUTPUT;
+    }
+
+    /** Returns whether it has reached the end of the log. */
+    private boolean sendBatch() {
+        try (Snapshot snapshot = slots.acquireSnapshot();
+                Cursor parts = StreamLog.scanParts(snapshot, readPosition)) {
+            checkCatalog();
+            lease.readSlot(snapshot);
+            long batchEndPosition = readPosition + MAX_BATCH_BYTES;
+            while (!context.writer.isFull() && readPosition < batchEndPosition) {
+                if (!parts.next()) {
+                    exhaustedSeqno = snapshot.getSeqno();
+                    return true;
+                }
+                sendPart(StreamLog.Part.read(parts), snapshot);
+            }
+            return false;
+        } catch (SnapshotExpiredException e) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the stream's snapshot has been reclaimed; start the stream again",
+                    e);
+        } finally {
+            message = new ByteWriter();
+        }
+    }
+
+    private void checkCatalog() {
+        Catalog catalog = context.engine.getCatalog();
+        slots.checkPrivilege(catalog);
+        command.publicationNames().forEach(name -> Publication.getByName(catalog, name));
+    }
+
+    private void sendPart(StreamLog.Part part, Snapshot snapshot) {
+        while (part.records().hasRemaining()) {
+            long position = part.getRecordPosition();
+            switch (StreamRecord.decode(part.records())) {
+                case StreamRecord.Redefinition(int tableOid) -> {
+                    encodersByOid.remove(tableOid);
+                    describedOids.remove(tableOid);
+                }
+                case StreamRecord.RowChange change -> {
+                    RelationEncoder encoder = prepareTable(change.tableOid(), change.operation(), part, snapshot);
+                    if (encoder != null) {
+                        encoder.encodeChange(change, beginMessage(position));
+                        context.writer.writeCopyData(message);
+                    }
+                }
+                case StreamRecord.Truncation(List<Integer> tableOids) -> {
+                    List<Integer> publishedOids = tableOids.stream()
+                            .filter(oid -> prepareTable(oid, Publication.Operation.TRUNCATE, part, snapshot) != null)
+                            .toList();
+                    if (!publishedOids.isEmpty()) {
+                        beginMessage(position)
+                                .writeByte('T')
+                                .writeInt(publishedOids.size())
+                                .writeByte(0);
+                        publishedOids.forEach(message::writeInt);
+                        context.writer.writeCopyData(message);
+                    }
+                }
+            }
+        }
+        readPosition = part.endPosition();
+        if (part.isLast()) {
+            if (hasSentBegin) {
+                beginMessage(readPosition).writeByte('C').writeByte(0).writeLong(readPosition - 1);
+                context.writer.writeCopyData(message.writeLong(readPosition).writeLong(part.timestamp()));
+            }
+            hasSentBegin = false;
+            sentPosition = readPosition;
+        }
+    }
+
+    /** Returns null unless the consumer gets operation on the table. Otherwise it sends what must precede that. */
+    private @Nullable RelationEncoder prepareTable(
+            int tableOid, Publication.Operation operation, StreamLog.Part part, Snapshot snapshot) {
+        RelationEncoder encoder = encodersByOid.computeIfAbsent(
+                tableOid,
+                _ -> new RelationEncoder(
+                        StreamLog.readTable(snapshot, tableOid, part.transactionStart()), command, block.valueContext));
+        if (!encoder.isPublished(operation)) {
+            return null;
+        }
+        if (!hasSentBegin) {
+            hasSentBegin = true;
+            long commitPosition = StreamLog.findTransactionEnd(snapshot, part) - 1;
+            int xid = (int) (FIRST_NORMAL_XID + commitPosition % ((1L << Integer.SIZE) - FIRST_NORMAL_XID));
+            beginMessage(part.transactionStart() + 1).writeByte('B').writeLong(commitPosition);
+            context.writer.writeCopyData(message.writeLong(part.timestamp()).writeInt(xid));
+        }
+        if (describedOids.add(tableOid)) {
+            encoder.encodeDefinition()
+                    .forEach(definition ->
+                            context.writer.writeCopyData(beginMessage(0).writeBytes(definition.toByteArray())));
+        }
+        return encoder;
+    }
+
+    /** Starts an XLogData. */
+    private ByteWriter beginMessage(long position) {
+        message.truncate(0);
+        return message.writeByte('w')
+                .writeLong(position)
+                .writeLong(position)
+                .writeLong(DateTimes.fromInstant(Instant.now()));
+    }
+
+    /** Also ends the stream of a silent consumer, and that of a cut-off site, so that its consumer moves to another. */
+    private void sendKeepaliveIfDue() {
+        long nowNanos = System.nanoTime();
+        if (context.engine.isCurrent()) {
+            currentNanos = nowNanos;
+        } else if (nowNanos - currentNanos > TimeUnit.MILLISECONDS.toNanos(SlotTable.LEASE_MILLIS)) {
+            throw Futures.createUnreachableError();
+        }
+        if (nowNanos - feedbackNanos > CONSUMER_TIMEOUT_NANOS) {
+            throw new SqlException(
+                    SqlState.CONNECTION_FAILURE,
+                    "the consumer has sent no status for timeoutSeconds="
+                            + TimeUnit.NANOSECONDS.toSeconds(CONSUMER_TIMEOUT_NANOS));
+        }
+        if (nowNanos - keepaliveNanos >= KEEPALIVE_INTERVAL_NANOS) {
+            keepaliveNanos = nowNanos;
+            context.writer.writeCopyData(new ByteWriter()
+                    .writeByte('k')
+                    .writeLong(sentPosition)
+                    .writeLong(DateTimes.fromInstant(Instant.now()))
+                    .writeBoolean(nowNanos - feedbackNanos > CONSUMER_TIMEOUT_NANOS / 2));
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package dev.ordo.session.replication;
+
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.PublishedTable;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.WireFormat;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the pgoutput messages of one version of a table. */
+public final class RelationEncoder {
+    private final PublishedTable published;
+    private final Table table;
+    private final TableLayout layout;
+    private final TableLayout.KeyDecoder keyDecoder;
+    private final Set<Publication.Operation> operations;
+    private final boolean isBinary;
+    private final ValueContext context;
+    private final boolean hasFullIdentity;
+
+    /** By column index. */
+    private final boolean[] identityFlags;
+
+    /** As in PostgreSQL, generated columns are left to the subscriber, unless they are in the primary key. */
+    private final int[] sentColumnIndexes;
+
+    public RelationEncoder(
+            PublishedTable published, ReplicationCommand.StartReplication command, ValueContext context) {
+        this.published = published;
+        this.table = published.table();
+        this.layout = new TableLayout(table);
+        this.keyDecoder = layout.createDecoder(0, _ -> true).keyDecoder();
+        this.operations = published.memberships().stream()
+                .filter(membership -> command.publicationNames().contains(membership.publicationName()))
+                .map(PublishedTable.Membership::operation)
+                .collect(Collectors.toSet());
+        this.isBinary = command.isBinary();
+        this.context = context;
+        Index identity = table.findIdentityIndex();
+        this.hasFullIdentity = identity == null;
+        List<Column> columns = table.columns();
+        List<Integer> keyIds = identity == null ? List.of() : identity.getColumnIds();
+        this.identityFlags = new boolean[columns.size()];
+        for (int index = 0; index < identityFlags.length; index++) {
+            identityFlags[index] =
+                    hasFullIdentity || keyIds.contains(columns.get(index).id());
+        }
+        this.sentColumnIndexes = IntStream.range(0, columns.size())
+                .filter(index -> columns.get(index).generation() == null
+                        || keyIds.contains(columns.get(index).id()))
+                .toArray();
+    }
+
+    /** Returns whether a publication of the consumer carries operation. */
+    public boolean isPublished(Publication.Operation operation) {
+        return operations.contains(operation);
+    }
+
+    /** Returns a Type message for each column of a user-defined type, and then the Relation message. */
+    public List<ByteWriter> encodeDefinition() {
+        List<ByteWriter> messages = new ArrayList<>();
+        ByteWriter relation = beginDefinition('R', table.oid(), published.schemaName(), table.name());
+        relation.writeByte(hasFullIdentity ? 'f' : 'd').writeShort(sentColumnIndexes.length);
+        for (int index : sentColumnIndexes) {
+            Column column = table.columns().get(index);
+            SqlType type = column.type();
+            relation.writeBoolean(identityFlags[index]).writeUtf8(column.name()).writeByte(0);
+            relation.writeInt(type.oid()).writeInt(type.modifier());
+            for (PublishedTable.QualifiedEnum candidate : published.enums()) {
+                if (candidate.definition().oid() == (type.isArray() ? type.elementType() : type).oid()) {
+                    messages.add(beginDefinition('Y', type.oid(), candidate.schemaName(), type.name()));
+                }
+            }
+        }
+        messages.add(relation);
+        return messages;
+    }
+
+    private static ByteWriter beginDefinition(char type, int oid, String schemaName, String name) {
+        return new ByteWriter().writeByte(type).writeInt(oid).writeUtf8(schemaName + '\0' + name + '\0');
+    }
+
+    /** Appends the Insert, Update or Delete message of change. */
+    public void encodeChange(StreamRecord.RowChange change, ByteWriter out) {
+        @Nullable
+        Object[] oldRow = change.oldValue().length == 0 ? null : layout.decodeRow(change.key(), change.oldValue());
+        if (change.operation() == Publication.Operation.DELETE) {
+            if (oldRow == null) {
+                oldRow = new Object[identityFlags.length];
+                keyDecoder.decode(change.key(), oldRow);
+            }
+            encodeTuple(oldRow, true, out.writeByte('D').writeInt(table.oid()));
+            return;
+        }
+        @Nullable Object[] newRow = layout.decodeRow(change.key(), change.newValue());
+        out.writeByte(change.operation() == Publication.Operation.INSERT ? 'I' : 'U')
+                .writeInt(table.oid());
+        if (oldRow != null && (hasFullIdentity || hasIdentityChanged(oldRow, newRow))) {
+            encodeTuple(oldRow, true, out);
+        }
+        encodeTuple(newRow, false, out);
+    }
+
+    private boolean hasIdentityChanged(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+        return IntStream.range(0, identityFlags.length)
+                .anyMatch(index -> identityFlags[index] && !Objects.deepEquals(oldRow[index], newRow[index]));
+    }
+
+    private void encodeTuple(@Nullable Object[] row, boolean isOld, ByteWriter out) {
+        out.writeByte(!isOld ? 'N' : hasFullIdentity ? 'O' : 'K').writeShort(sentColumnIndexes.length);
+        for (int index : sentColumnIndexes) {
+            Object value = isOld && !identityFlags[index] ? null : row[index];
+            if (value == null) {
+                out.writeByte('n');
+            } else {
+                int start = out.writeByte(isBinary ? 'b' : 't').writeInt(0).size();
+                WireFormat.encode(table.columns().get(index).type(), isBinary, value, out, context);
+                out.setInt(start - Integer.BYTES, out.size() - start);
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package dev.ordo.statemachine;
+
+import com.google.common.collect.Sets;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.PublishedTable;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the published changes of each commit to the {@link StreamLog}, while a slot retains them. Apply thread only. */
+final class ChangeCapture {
+    private static final int PART_BYTES = 32 << 10;
+
+    /** Each range deletion slows reads slightly, so the log is deleted in steps of up to this size. */
+    private static final long MAX_DELETION_STEP_BYTES = 256 << 20;
+
+    private static final byte[] NO_VALUE = {};
+
+    private final StoreWriter writer;
+    private final ClusterRecord record;
+    private final CatalogStore catalogStore;
+    private final SlotTable slots;
+
+    /** Null while no slot retains changes. */
+    private volatile @Nullable CapturedTables tables;
+
+    // The state of the current transaction.
+    private ByteWriter records = new ByteWriter();
+    private long transactionStart;
+    private long timestamp;
+    private long entrySeqno;
+    private boolean hasChangedCatalog;
+    private Set<Integer> replacedTableOids = Set.of();
+
+    ChangeCapture(StoreWriter writer, ClusterRecord record, CatalogStore catalogStore) {
+        this.writer = writer;
+        this.record = record;
+        this.catalogStore = catalogStore;
+        this.slots = SlotTable.read(writer);
+        if (slots.findRetainedPosition().isPresent()) {
+            slots.endPosition = StreamLog.readEndPosition(writer);
+            tables = new CapturedTables(catalogStore.load(new BufferedTransaction(writer, ReadMode.BLOCKING)));
+        }
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    CapturedTables getTables() {
+        return tables;
+    }
+
+    Outcome changeSlot(Message.ChangeSlot change) {
+        try {
+            slots.applyChange(change, record.getOrderedTimeMillis());
+        } catch (SqlException e) {
+            return new Outcome.Failed(e);
+        }
+        storeSlots();
+        return Outcome.Applied.INSTANCE;
+    }
+
+    void setRetention(long byteCount) {
+        slots.retentionBytes = byteCount;
+        storeSlots();
+    }
+
+    void expireSlots() {
+        if (slots.expireSlots(record.getOrderedTimeMillis())) {
+            storeSlots();
+        }
+    }
+
+    /** Also starts or stops the capture, and deletes what no slot retains. */
+    private void storeSlots() {
+        OptionalLong retainedPosition = slots.findRetainedPosition();
+        if (retainedPosition.isEmpty()) {
+            if (tables != null) {
+                tables = null;
+                slots.startPosition = slots.endPosition;
+                StreamLog.deleteAll(writer);
+            }
+        } else if (tables == null) {
+            loadTables()
+                    .tablesByOid
+                    .forEach((oid, table) ->
+                            writer.put(StreamLog.createTableKey(oid, StreamLog.CURRENT), encodeTable(table)));
+        } else if (retainedPosition.getAsLong() - slots.startPosition
+                >= Math.min(MAX_DELETION_STEP_BYTES, slots.retentionBytes / 8)) {
+            long position = StreamLog.findTransactionStart(writer, retainedPosition.getAsLong());
+            if (position > slots.startPosition) {
+                slots.startPosition = position;
+                StreamLog.deleteThrough(writer, position);
+            }
+        }
+        slots.write(writer);
+    }
+
+    void beginEntry(long seqno) {
+        entrySeqno = seqno;
+    }
+
+    void beginTransaction(Message.Commit commit) {
+        transactionStart = slots.endPosition;
+        timestamp = Math.max(commit.timestamp(), DateTimes.fromUnixMicros(record.getOrderedTimeMillis() * 1000));
+    }
+
+    /**
+     * Call it before each write of a commit is applied. A schema change writes the catalog before the rows.
+     *
+     * @param validReads reads of the same statement that hold on the state before the transaction
+     */
+    void captureWrite(Write write, List<Read> validReads) {
+        CapturedTables current = tables;
+        if (current == null) {
+            return;
+        }
+        if (CatalogKeys.isVersionKey(write.key())) {
+            hasChangedCatalog = true;
+        } else if (hasChangedCatalog && TableWatches.getStorageId(write.key()) >= 0) {
+            current = captureSchemaChange(current);
+        }
+        CapturedTables.Entry entry = current.findEntry(write);
+        if (entry == null) {
+            return;
+        }
+        byte[] oldValue = readOldValue(entry, write.key(), validReads);
+        byte[] newValue = write.value();
+        if (oldValue != null || newValue != null) {
+            Publication.Operation operation = oldValue == null
+                    ? Publication.Operation.INSERT
+                    : newValue == null ? Publication.Operation.DELETE : Publication.Operation.UPDATE;
+            appendRecord(new StreamRecord.RowChange(
+                    operation,
+                    entry.getOid(),
+                    write.key(),
+                    Objects.requireNonNullElse(oldValue, NO_VALUE),
+                    Objects.requireNonNullElse(newValue, NO_VALUE)));
+        }
+    }
+
+    /** Returns null if there is no row, and no bytes if its value is not needed. A certified read spares the disk. */
+    private byte @Nullable [] readOldValue(CapturedTables.Entry entry, byte[] key, List<Read> validReads) {
+        if (!replacedTableOids.isEmpty() && replacedTableOids.contains(entry.getOid())) {
+            return null;
+        }
+        Read read = entry.findSufficientRead(key, validReads);
+        if (read != null && !writer.mayHaveChanged(key, entrySeqno - 1)) {
+            return read.kind() == Read.Kind.ABSENT ? null : NO_VALUE;
+        }
+        VersionedValue row = writer.get(key, ReadMode.BLOCKING);
+        return row == null ? null : entry.needsOldRow() ? row.value() : NO_VALUE;
+    }
+
+    void endTransaction() {
+        if (hasChangedCatalog) {
+            captureSchemaChange(Objects.requireNonNull(tables));
+        }
+        if (records.size() > 0) {
+            storePart(true);
+            record.digest = Hashes.chain(record.digest, slots.endPosition);
+            replacedTableOids = Set.of();
+        }
+    }
+
+    private CapturedTables captureSchemaChange(CapturedTables previous) {
+        hasChangedCatalog = false;
+        CapturedTables current = loadTables();
+        for (int oid : Sets.union(previous.tablesByOid.keySet(), current.tablesByOid.keySet())) {
+            PublishedTable table = current.tablesByOid.get(oid);
+            replaceDefinition(oid, table == null ? null : encodeTable(table));
+        }
+        replacedTableOids = current.findReplacedTables(previous);
+        if (!replacedTableOids.isEmpty()) {
+            appendRecord(new StreamRecord.Truncation(current.addEmptyReferencingTables(replacedTableOids, writer)));
+        }
+        return current;
+    }
+
+    private void replaceDefinition(int tableOid, byte @Nullable [] definition) {
+        byte[] key = StreamLog.createTableKey(tableOid, StreamLog.CURRENT);
+        VersionedValue old = writer.get(key, ReadMode.BLOCKING);
+        if (old != null) {
+            if (Arrays.equals(old.value(), definition)) {
+                return;
+            }
+            writer.put(StreamLog.createTableKey(tableOid, transactionStart), old.value());
+            appendRecord(new StreamRecord.Redefinition(tableOid));
+            slots.endPosition += old.value().length; // It counts toward the retention.
+        }
+        new Write(key, definition, null).applyTo(writer);
+    }
+
+    private CapturedTables loadTables() {
+        CapturedTables current =
+                new CapturedTables(catalogStore.load(new BufferedTransaction(writer, ReadMode.BLOCKING)));
+        tables = current;
+        return current;
+    }
+
+    private byte[] encodeTable(PublishedTable table) {
+        return table.encode(new BufferedTransaction(writer, ReadMode.BLOCKING));
+    }
+
+    private void appendRecord(StreamRecord streamRecord) {
+        if (records.size() >= PART_BYTES) {
+            storePart(false);
+        }
+        streamRecord.encode(records);
+    }
+
+    private void storePart(boolean isLast) {
+        slots.endPosition += records.size() + (long) StreamLog.PART_OVERHEAD;
+        StreamLog.putPart(writer, transactionStart, slots.endPosition, isLast, timestamp, records);
+        if (records.size() > 2 * PART_BYTES) {
+            records = new ByteWriter();
+        }
+        records.truncate(0);
+    }
+}

@@ -1,0 +1,230 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.Lsns;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/** The replication slots and the bounds of the {@link StreamLog}, stored as one row. */
+public final class SlotTable {
+    /** For this long after its last renewal, in ordered time, no other consumer can take a slot. */
+    public static final long LEASE_MILLIS = 4000;
+
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_SLOT_COUNT = 64;
+    private static final long TEMPORARY_SLOT_TIMEOUT_MILLIS = 60_000;
+
+    /** More than a cluster writes between a backup and its restore, so that no position is used twice. */
+    private static final long RESTORE_POSITION_GAP = 1L << 48;
+
+    /** The names are part of the message format. */
+    public enum Action {
+        /** Creates a slot and acquires it. */
+        CREATE,
+        CREATE_TEMPORARY,
+        ACQUIRE,
+        /** The owner confirms a position and keeps the slot. */
+        RENEW,
+        /** The owner confirms a position and frees the slot, which drops a temporary one. */
+        RELEASE,
+        /** Confirms a position of a free slot. */
+        ADVANCE,
+        DROP
+    }
+
+    /**
+     * A consumer's position in the stream.
+     *
+     * @param confirmedPosition the transactions that end at or before it are not sent again
+     * @param isLost whether it has exceeded the retention, and so retains nothing
+     */
+    public record Slot(
+            String name,
+            boolean isTemporary,
+            long confirmedPosition,
+            boolean isLost,
+            long ownerToken,
+            long leaseEndMillis) {
+        public boolean isActive(long nowMillis) {
+            return isTemporary || nowMillis < leaseEndMillis;
+        }
+
+        public void checkNotLost() {
+            if (isLost) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "replication slot \"%s\" is lost: the changes after confirmed_flush_lsn=%s exceeded the retention"
+                                        .formatted(name, Lsns.format(confirmedPosition)))
+                        .withHint(
+                                "Drop the slot, and start again from a new snapshot. ordo_set_stream_retention raises the limit.");
+            }
+        }
+
+        public void checkOwner(long token) {
+            if (token != ownerToken) {
+                throw createInUseError(name);
+            }
+        }
+    }
+
+    private final Map<String, Slot> slotsByName = new TreeMap<>();
+    long retentionBytes = 4L << 30;
+
+    /** The log holds every transaction that ends after this position. */
+    long startPosition = 1 << 24;
+
+    /** The stored value trails the log's last key, because transactions do not write this row. */
+    long endPosition = startPosition;
+
+    private SlotTable() {}
+
+    public static SlotTable read(StoreReader state) {
+        SlotTable table = new SlotTable();
+        VersionedValue row = state.get(SystemKeys.SLOT_TABLE, ReadMode.BLOCKING);
+        if (row != null) {
+            ByteReader in = new ByteReader(row.value());
+            MessageCodec.checkVersion("slot table", in.readByte(), FORMAT_VERSION);
+            table.retentionBytes = in.readVarLong();
+            table.startPosition = in.readVarLong();
+            table.endPosition = in.readVarLong();
+            while (in.hasRemaining()) {
+                table.putSlot(new Slot(
+                        in.readString(),
+                        in.readBoolean(),
+                        in.readVarLong(),
+                        in.readBoolean(),
+                        in.readLong(),
+                        in.readVarLong()));
+            }
+        }
+        return table;
+    }
+
+    void write(StoreWriter writer) {
+        ByteWriter out = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(retentionBytes);
+        out.writeVarLong(startPosition).writeVarLong(endPosition);
+        for (Slot slot : slotsByName.values()) {
+            out.writeString(slot.name).writeBoolean(slot.isTemporary).writeVarLong(slot.confirmedPosition);
+            out.writeBoolean(slot.isLost).writeLong(slot.ownerToken).writeVarLong(slot.leaseEndMillis);
+        }
+        writer.put(SystemKeys.SLOT_TABLE, out.toByteArray());
+    }
+
+    /** Drops the slots of a restored state, since their consumers may have changes that it lacks. */
+    static void dropRestoredSlots(StoreWriter writer) {
+        if (writer.get(SystemKeys.SLOT_TABLE, ReadMode.BLOCKING) != null) {
+            SlotTable table = read(writer);
+            table.slotsByName.clear();
+            table.endPosition += RESTORE_POSITION_GAP;
+            table.startPosition = table.endPosition;
+            table.write(writer);
+            StreamLog.deleteAll(writer);
+        }
+    }
+
+    public List<Slot> getSlots() {
+        return List.copyOf(slotsByName.values());
+    }
+
+    /** Returns the slot called name, or throws 42704. */
+    public Slot getSlot(String name) {
+        Slot slot = slotsByName.get(name);
+        if (slot == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "replication slot \"%s\" does not exist".formatted(name));
+        }
+        return slot;
+    }
+
+    public long getRetentionBytes() {
+        return retentionBytes;
+    }
+
+    /** Returns the least confirmed position of the slots that are not lost. */
+    OptionalLong findRetainedPosition() {
+        return slotsByName.values().stream()
+                .filter(slot -> !slot.isLost)
+                .mapToLong(Slot::confirmedPosition)
+                .min();
+    }
+
+    /** Applies change, or throws {@link SqlException} and changes nothing. */
+    void applyChange(Message.ChangeSlot change, long nowMillis) {
+        Action action = change.action();
+        if (action == Action.CREATE || action == Action.CREATE_TEMPORARY) {
+            createSlot(change, nowMillis);
+            return;
+        }
+        Slot slot = getSlot(change.slotName());
+        if (action == Action.RENEW || action == Action.RELEASE || slot.isActive(nowMillis)) {
+            slot.checkOwner(change.ownerToken());
+        }
+        if (action == Action.DROP || (action == Action.RELEASE && slot.isTemporary)) {
+            slotsByName.remove(slot.name);
+            return;
+        }
+        if (action != Action.RELEASE) {
+            slot.checkNotLost();
+        }
+        putSlot(new Slot(
+                slot.name,
+                slot.isTemporary,
+                slot.isLost
+                        ? slot.confirmedPosition
+                        : Math.clamp(change.position(), slot.confirmedPosition, endPosition),
+                slot.isLost,
+                change.ownerToken(),
+                action == Action.ACQUIRE || action == Action.RENEW ? nowMillis + LEASE_MILLIS : 0));
+    }
+
+    private void createSlot(Message.ChangeSlot change, long nowMillis) {
+        if (slotsByName.containsKey(change.slotName())) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_OBJECT, "replication slot \"%s\" already exists".formatted(change.slotName()));
+        }
+        if (slotsByName.size() >= MAX_SLOT_COUNT) {
+            throw new SqlException(
+                    SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                    "all replication slots are in use: maxSlotCount=" + MAX_SLOT_COUNT);
+        }
+        boolean isTemporary = change.action() == Action.CREATE_TEMPORARY;
+        putSlot(new Slot(
+                change.slotName(), isTemporary, endPosition, false, change.ownerToken(), nowMillis + LEASE_MILLIS));
+    }
+
+    /** Drops abandoned temporary slots, and marks those past the retention as lost. Returns whether there were any. */
+    boolean expireSlots(long nowMillis) {
+        List<Slot> slots = getSlots();
+        for (Slot slot : slots) {
+            if (slot.isTemporary && nowMillis - slot.leaseEndMillis > TEMPORARY_SLOT_TIMEOUT_MILLIS) {
+                slotsByName.remove(slot.name);
+            } else if (endPosition - slot.confirmedPosition > retentionBytes) {
+                putSlot(new Slot(
+                        slot.name,
+                        slot.isTemporary,
+                        slot.confirmedPosition,
+                        true,
+                        slot.ownerToken,
+                        slot.leaseEndMillis));
+            }
+        }
+        return !slots.equals(getSlots());
+    }
+
+    private void putSlot(Slot slot) {
+        slotsByName.put(slot.name, slot);
+    }
+
+    private static SqlException createInUseError(String name) {
+        return new SqlException(
+                SqlState.OBJECT_IN_USE, "replication slot \"%s\" is active for another consumer".formatted(name));
+    }
+}

@@ -1,0 +1,69 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.codec.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One element of a transaction in the {@link StreamLog}. */
+public sealed interface StreamRecord {
+    int INSERT = 0;
+    int UPDATE = 1;
+    int DELETE = 2;
+    int TRUNCATION = 3;
+    int REDEFINITION = 4;
+
+    /**
+     * The change of a row, in its stored form.
+     *
+     * @param oldValue empty if there was no row, or if key identifies it
+     * @param newValue empty for a deletion
+     */
+    record RowChange(Publication.Operation operation, int tableOid, byte[] key, byte[] oldValue, byte[] newValue)
+            implements StreamRecord {}
+
+    /** The tables have lost all their rows. */
+    record Truncation(List<Integer> tableOids) implements StreamRecord {}
+
+    /** The result of {@link StreamLog#readTable} differs from this transaction on. */
+    record Redefinition(int tableOid) implements StreamRecord {}
+
+    default void encode(ByteWriter out) {
+        switch (this) {
+            case RowChange change -> {
+                out.writeByte(
+                        switch (change.operation) {
+                            case INSERT -> INSERT;
+                            case UPDATE -> UPDATE;
+                            default -> DELETE;
+                        });
+                out.writeVarInt(change.tableOid).writeSizedBytes(change.key);
+                out.writeSizedBytes(change.oldValue).writeSizedBytes(change.newValue);
+            }
+            case Truncation truncation -> {
+                out.writeByte(TRUNCATION).writeVarInt(truncation.tableOids.size());
+                truncation.tableOids.forEach(out::writeVarInt);
+            }
+            case Redefinition redefinition -> out.writeByte(REDEFINITION).writeVarInt(redefinition.tableOid);
+        }
+    }
+
+    static StreamRecord decode(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case INSERT -> decodeRowChange(Publication.Operation.INSERT, in);
+            case UPDATE -> decodeRowChange(Publication.Operation.UPDATE, in);
+            case DELETE -> decodeRowChange(Publication.Operation.DELETE, in);
+            case TRUNCATION ->
+                new Truncation(
+                        Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
+            case REDEFINITION -> new Redefinition(in.readVarInt());
+            default -> throw new IllegalStateException("unknown stream record: kind=" + kind);
+        };
+    }
+
+    private static RowChange decodeRowChange(Publication.Operation operation, ByteReader in) {
+        return new RowChange(operation, in.readVarInt(), in.readSizedBytes(), in.readSizedBytes(), in.readSizedBytes());
+    }
+}

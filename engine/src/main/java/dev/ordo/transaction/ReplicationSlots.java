@@ -1,0 +1,146 @@
+package dev.ordo.transaction;
+
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.Lsns;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.StreamLog;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/** One session's commands on replication slots. They block for rounds of the order. */
+public final class ReplicationSlots {
+    public static final String PLUGIN_NAME = "pgoutput";
+
+    private static final Pattern SLOT_NAME = Pattern.compile("[a-z0-9_]{1,63}");
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final SiteServices site;
+    private final ClientContext client;
+
+    ReplicationSlots(SiteServices site, ClientContext client) {
+        this.site = site;
+        this.client = client;
+    }
+
+    /** Throws 42501 unless the current role may use slots. */
+    public void checkPrivilege(Catalog catalog) {
+        client.checkRole(catalog);
+        Role role = catalog.getRole(client.getRoleName());
+        if (!role.isSuperuser() && !role.canReplicate()) {
+            throw new SqlException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "must be superuser or replication role to use replication slots")
+                    .withHint("An administrator can run ALTER ROLE ... REPLICATION.");
+        }
+    }
+
+    /** Returns the site's latest state, which the caller closes. */
+    public SharedSnapshot acquireSnapshot() {
+        return new SharedSnapshot(site.store.acquireSnapshot());
+    }
+
+    /** Returns the position after the last transaction that this site has applied. */
+    public long readEndPosition() {
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            return StreamLog.readEndPosition(snapshot);
+        }
+    }
+
+    public CompletableFuture<Void> createTimer(long delayNanos) {
+        return Futures.createTimed(site.scheduler, site.scheduler.getNanoTime() + delayNanos);
+    }
+
+    /** Creates a slot at the end of the stream. The caller releases the lease. */
+    public SlotLease createSlot(String name, String pluginName, boolean isTemporary) {
+        if (!SLOT_NAME.matcher(name).matches()) {
+            throw new SqlException(
+                    SqlState.INVALID_NAME,
+                    "replication slot name \"%s\" is not 1 to 63 lower-case letters, digits and underscores"
+                            .formatted(name));
+        }
+        if (!pluginName.equals(PLUGIN_NAME)) {
+            throw SqlException.unsupported("the output plugin " + pluginName).withHint("Use " + PLUGIN_NAME + ".");
+        }
+        return startLease(
+                new SlotLease(site, name, isTemporary),
+                isTemporary ? SlotTable.Action.CREATE_TEMPORARY : SlotTable.Action.CREATE);
+    }
+
+    /** Takes a free slot. The caller releases the lease. */
+    public SlotLease acquireSlot(String name) {
+        awaitFreeSlot(name, false);
+        return startLease(new SlotLease(site, name, false), SlotTable.Action.ACQUIRE);
+    }
+
+    /** Confirms position, and returns once that is durable. */
+    public void storePosition(SlotLease lease, long position) {
+        lease.confirmPosition(position);
+        applyMessage(lease.createMessage(SlotTable.Action.RENEW));
+    }
+
+    public void dropSlot(String name, boolean waitsForConsumer) {
+        awaitFreeSlot(name, waitsForConsumer);
+        applyMessage(new Message.ChangeSlot(SlotTable.Action.DROP, name, site.nextRandomLong(), 0));
+    }
+
+    /** Confirms position for a free slot, and returns the slot's new position. */
+    long advanceSlot(String name, long position) {
+        long confirmedPosition = awaitFreeSlot(name, false).confirmedPosition();
+        if (position < confirmedPosition) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot advance replication slot to %s, minimum is %s"
+                            .formatted(Lsns.format(position), Lsns.format(confirmedPosition)));
+        }
+        applyMessage(new Message.ChangeSlot(SlotTable.Action.ADVANCE, name, site.nextRandomLong(), position));
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            return SlotTable.read(snapshot).getSlot(name).confirmedPosition();
+        }
+    }
+
+    private SlotLease startLease(SlotLease lease, SlotTable.Action action) {
+        applyMessage(lease.createMessage(action));
+        lease.scheduleRenewal();
+        return lease;
+    }
+
+    /** Waits out the lease of a consumer whose site has failed. Without waitsForConsumer, a renewal ends the wait. */
+    private SlotTable.Slot awaitFreeSlot(String name, boolean waitsForConsumer) {
+        applyMessage(new Message.Barrier());
+        long firstLeaseEndMillis = 0;
+        while (true) {
+            try (Snapshot snapshot = site.store.acquireSnapshot()) {
+                SlotTable.Slot slot = SlotTable.read(snapshot).getSlot(name);
+                firstLeaseEndMillis = firstLeaseEndMillis == 0 ? slot.leaseEndMillis() : firstLeaseEndMillis;
+                boolean isRenewed = slot.leaseEndMillis() > firstLeaseEndMillis + SlotLease.RENEWAL_INTERVAL_MILLIS;
+                if (!slot.isActive(
+                                ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis())
+                        || (!waitsForConsumer && (isRenewed || slot.isTemporary()))
+                        || !site.lease.isCurrent()) {
+                    return slot;
+                }
+            }
+            client.checkInterrupted();
+            createTimer(POLL_INTERVAL_NANOS).join();
+        }
+    }
+
+    void applyMessage(Message message) {
+        checkPrivilege(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load));
+        if (site.stateMachine.getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
+            throw SqlException.unsupported(
+                    "a replication slot below cluster version " + Publication.MIN_CLUSTER_VERSION);
+        }
+        Futures.getOutcome(site.submitter.submit(message).join());
+    }
+}

@@ -1,0 +1,136 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.SiteObjects;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.StreamLog;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL functions on replication slots, and the view {@code pg_replication_slots}. */
+final class SlotAdministration {
+    static final String RELATION_NAME = "pg_replication_slots";
+
+    static final SiteObjects.Relation RELATION = new SiteObjects.Relation(
+            RELATION_NAME,
+            List.of(
+                    new ResultColumn("slot_name", Types.NAME),
+                    new ResultColumn("plugin", Types.NAME),
+                    new ResultColumn("slot_type", Types.TEXT),
+                    new ResultColumn("database", Types.NAME),
+                    new ResultColumn("temporary", Types.BOOL),
+                    new ResultColumn("active", Types.BOOL),
+                    new ResultColumn("active_pid", Types.INT4),
+                    new ResultColumn("xmin", Types.XID),
+                    new ResultColumn("catalog_xmin", Types.XID),
+                    new ResultColumn("restart_lsn", Types.PG_LSN),
+                    new ResultColumn("confirmed_flush_lsn", Types.PG_LSN),
+                    new ResultColumn("wal_status", Types.TEXT),
+                    new ResultColumn("safe_wal_size", Types.INT8),
+                    new ResultColumn("two_phase", Types.BOOL)));
+
+    private static final long MIN_RETENTION_BYTES = 1 << 20;
+
+    private SlotAdministration() {}
+
+    static void addFunctions(SiteFunctions functions) {
+        for (List<SqlType> types :
+                List.of(List.of(Types.NAME, Types.NAME), List.of(Types.NAME, Types.NAME, Types.BOOL))) {
+            functions.add(
+                    "pg_create_logical_replication_slot",
+                    types,
+                    createResultType("lsn"),
+                    SlotAdministration::createSlot);
+        }
+        functions.add("pg_drop_replication_slot", List.of(Types.NAME), Types.VOID, (arguments, connection) -> {
+            openSlots(connection).dropSlot((String) arguments[0], false);
+            return "";
+        });
+        functions.add(
+                "pg_replication_slot_advance",
+                List.of(Types.NAME, Types.PG_LSN),
+                createResultType("end_lsn"),
+                (arguments, connection) -> List.of(
+                        arguments[0], openSlots(connection).advanceSlot((String) arguments[0], (Long) arguments[1])));
+        for (String name : List.of("pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_last_wal_receive_lsn")) {
+            functions.add(
+                    name,
+                    List.of(),
+                    Types.PG_LSN,
+                    (_, connection) -> openSlots(connection).readEndPosition());
+        }
+        functions.add(
+                new SiteObjects.Function("ordo_set_stream_retention", List.of(Types.INT8), Types.VOID, true),
+                SlotAdministration::setRetention);
+    }
+
+    private static SqlType createResultType(String positionName) {
+        return SqlType.createRecord(
+                List.of(new SqlType.Field("slot_name", Types.NAME), new SqlType.Field(positionName, Types.PG_LSN)));
+    }
+
+    private static ReplicationSlots openSlots(Connection connection) {
+        return new ReplicationSlots(connection.site, connection.client);
+    }
+
+    private static Object createSlot(Object[] arguments, Connection connection) {
+        if (arguments.length > 2 && (Boolean) arguments[2]) {
+            throw SqlException.unsupported("a temporary slot outside a replication connection");
+        }
+        SlotLease lease = openSlots(connection).createSlot((String) arguments[0], (String) arguments[1], false);
+        try (Snapshot snapshot = connection.site.store.acquireSnapshot()) {
+            return List.of(arguments[0], lease.readSlot(snapshot).confirmedPosition());
+        } finally {
+            lease.releaseSlot().join();
+        }
+    }
+
+    private static Object setRetention(Object[] arguments, Connection connection) {
+        long byteCount = (Long) arguments[0];
+        if (byteCount < MIN_RETENTION_BYTES) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "bytes=%d is below minBytes=%d".formatted(byteCount, MIN_RETENTION_BYTES));
+        }
+        openSlots(connection).applyMessage(new Message.SetStreamRetention(byteCount));
+        return "";
+    }
+
+    static List<@Nullable Object[]> readRows(SiteServices site) {
+        List<@Nullable Object[]> rows = new ArrayList<>();
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            SlotTable table = SlotTable.read(snapshot);
+            long endPosition = StreamLog.readEndPosition(snapshot);
+            long nowMillis = ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis();
+            for (SlotTable.Slot slot : table.getSlots()) {
+                rows.add(new @Nullable Object[] {
+                    slot.name(),
+                    ReplicationSlots.PLUGIN_NAME,
+                    "logical",
+                    Catalog.DATABASE_NAME,
+                    slot.isTemporary(),
+                    slot.isActive(nowMillis),
+                    null,
+                    null,
+                    null,
+                    slot.isLost() ? null : slot.confirmedPosition(),
+                    slot.confirmedPosition(),
+                    slot.isLost() ? "lost" : "reserved",
+                    slot.isLost() ? null : table.getRetentionBytes() - (endPosition - slot.confirmedPosition()),
+                    false
+                });
+            }
+        }
+        return rows;
+    }
+}

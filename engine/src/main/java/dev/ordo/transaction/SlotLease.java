@@ -1,0 +1,66 @@
+package dev.ordo.transaction;
+
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.storage.StoreReader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer's exclusive use of a slot. It sends the confirmed position with each renewal. Thread-safe. */
+public final class SlotLease {
+    static final long RENEWAL_INTERVAL_MILLIS = SlotTable.LEASE_MILLIS / 4;
+
+    private final SiteServices site;
+    private final String slotName;
+    private final boolean isTemporary;
+    private final long ownerToken;
+    private long confirmedPosition;
+    private @Nullable CompletableFuture<?> release;
+
+    SlotLease(SiteServices site, String slotName, boolean isTemporary) {
+        this.site = site;
+        this.slotName = slotName;
+        this.isTemporary = isTemporary;
+        this.ownerToken = site.nextRandomLong();
+    }
+
+    public boolean isTemporary() {
+        return isTemporary;
+    }
+
+    /** Returns the slot in state. Throws if it is dropped, lost or another consumer's. */
+    public SlotTable.Slot readSlot(StoreReader state) {
+        SlotTable.Slot slot = SlotTable.read(state).getSlot(slotName);
+        slot.checkOwner(ownerToken);
+        slot.checkNotLost();
+        return slot;
+    }
+
+    public synchronized void confirmPosition(long position) {
+        confirmedPosition = Math.max(confirmedPosition, position);
+    }
+
+    /** Frees the slot, or drops a temporary one. The future never fails: a lease also ends by itself. */
+    public synchronized CompletableFuture<?> releaseSlot() {
+        if (release == null) {
+            release = site.submitter.submit(createMessage(SlotTable.Action.RELEASE));
+        }
+        return release;
+    }
+
+    synchronized Message createMessage(SlotTable.Action action) {
+        return new Message.ChangeSlot(action, slotName, ownerToken, confirmedPosition);
+    }
+
+    void scheduleRenewal() {
+        site.scheduler.schedule(this::renewLease, TimeUnit.MILLISECONDS.toNanos(RENEWAL_INTERVAL_MILLIS));
+    }
+
+    private synchronized void renewLease() {
+        if (release == null && !site.lease.isRevoked()) {
+            site.submitter.send(createMessage(SlotTable.Action.RENEW));
+            scheduleRenewal();
+        }
+    }
+}
