@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
@@ -306,6 +307,17 @@ public final class ClientSession implements AutoCloseable {
     /** Returns whether an error has occurred in the extended protocol, so that messages up to Sync are dropped. */
     public boolean isSkippingUntilSync() {
         return isSkippingUntilSync;
+    }
+
+    /** Returns whether the open transaction has written, or is loading rows. */
+    public boolean isUpdating() {
+        return block.findWritingTransaction() != null || isCopyingIn();
+    }
+
+    /** Returns whether the prepared statement {@code statementName} reads rows and cannot write. */
+    public boolean isQuery(String statementName) {
+        PreparedSql sql = objects.getStatement(statementName).sql();
+        return sql != null && sql.isReadOnly();
     }
 
     /** Returns whether the last request is answered and no transaction is open. */

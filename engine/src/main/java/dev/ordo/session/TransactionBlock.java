@@ -95,7 +95,8 @@ final class TransactionBlock {
         return state != State.IMPLICIT || transaction != null;
     }
 
-    private @Nullable Transaction findWritingTransaction() {
+    @Nullable
+    Transaction findWritingTransaction() {
         return transaction != null && outcome == null && transaction.hasWrites() ? transaction : null;
     }
 

@@ -6,11 +6,13 @@ import dev.ordo.session.ChangeSender;
 import dev.ordo.session.ClientSession;
 import dev.ordo.session.Formats;
 import dev.ordo.sql.error.SqlException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the messages of an authenticated client and calls its session. */
 final class MessageDispatcher {
     private static final String MESSAGE_TYPES = "BDESPQCHFdcf";
+    private static final Pattern QUERY_START = Pattern.compile("\\s*+(?:select|with)", Pattern.CASE_INSENSITIVE);
 
     private MessageDispatcher() {}
 
@@ -47,6 +49,32 @@ final class MessageDispatcher {
             default ->
                 throw createProtocolError(
                         "unexpected message type %c during START_REPLICATION".formatted(reader.getMessageType()));
+        }
+    }
+
+    /** Returns whether the current message of {@code reader} is Bind, Parse or Query. */
+    static boolean startsStatement(MessageReader reader) {
+        char type = reader.getMessageType();
+        return type == 'B' || type == 'P' || type == 'Q';
+    }
+
+    /** Returns whether a message that {@link #startsStatement} starts a query outside an update. It stays unread. */
+    static boolean startsQuery(MessageReader reader, ClientSession session) {
+        char type = reader.getMessageType();
+        if (session.isUpdating()) {
+            return false;
+        }
+        try {
+            String firstField = reader.readString();
+            return type == 'B'
+                    ? session.isQuery(reader.readString())
+                    : QUERY_START
+                            .matcher(type == 'P' ? reader.readString() : firstField)
+                            .lookingAt();
+        } catch (SqlException _) {
+            return false; // Its dispatch reports the error.
+        } finally {
+            reader.rewindMessage();
         }
     }
 

@@ -28,6 +28,7 @@ final class MessageReader {
     /** The current message's unread fields are {@code [position, messageEnd)}. */
     private int position;
 
+    private int messageStart;
     private int messageEnd;
     private char messageType;
 
@@ -87,8 +88,21 @@ final class MessageReader {
         if (!frameMessage(typeIndex + 1, maxMessageBytes)) {
             return false;
         }
+        messageStart = typeIndex;
         messageType = (char) (buffer[typeIndex] & 0xff);
         return true;
+    }
+
+    /** Makes {@link #nextMessage} return the current message again. */
+    void unreadMessage() {
+        position = messageStart;
+        messageEnd = messageStart;
+        isReservedMessageComplete = false;
+    }
+
+    /** Returns to the first field of the current message. */
+    void rewindMessage() {
+        position = messageStart + 1 + Integer.BYTES;
     }
 
     /** Advances to the next message of the start-up phase, which has no type. Returns false if it is incomplete. */

@@ -7,9 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -30,6 +28,8 @@ public final class PgServer implements AutoCloseable {
     /** Sessions end one by one, so that a pool keeps most of its connections while it opens new ones elsewhere. */
     private static final Duration DRAIN_INTERVAL = Duration.ofMillis(15);
 
+    final LoopCountController loopCountController;
+
     private final EventLoopGroup eventLoops;
     private final EventLoopMonitor eventLoopMonitor;
     private final WorkerPool workers;
@@ -38,8 +38,9 @@ public final class PgServer implements AutoCloseable {
 
     private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory, BooleanSupplier isCatchingUp)
             throws IOException {
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                config.ioThreadCount(), new DefaultThreadFactory("client-io"), NioIoHandler.newFactory());
+        loopCountController = new LoopCountController(config.ioThreadCount(), System.nanoTime());
+        eventLoops = ClientEventLoop.createGroup(
+                config.ioThreadCount(), loopCountController, new DefaultThreadFactory("client-io"));
         eventLoopMonitor = new EventLoopMonitor(eventLoops);
         workers = new WorkerPool(config.workerThreadCount());
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
@@ -128,7 +129,7 @@ public final class PgServer implements AutoCloseable {
             return;
         }
         listener.close().awaitUninterruptibly();
-        state.beginDrain().forEach(session -> session.channel.eventLoop().execute(session::close));
+        state.beginDrain().forEach(session -> session.submitTask(session::close));
         awaitNoSessions(STOP_TIMEOUT);
         stopThreads();
     }

@@ -35,15 +35,24 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         /** A worker thread owns the session and the writer. */
         ON_WORKER,
         /** The client has not read enough of the output. */
-        AWAITING_WRITABILITY
+        AWAITING_WRITABILITY,
+        /** The session has released its resources. */
+        CLOSED
     }
 
     private final ClientSession session;
     private final int processId;
     private final int secretKey = RANDOM.nextInt();
+
+    /** The loop that owns this handler. Only that loop replaces it. */
+    private volatile ClientEventLoop eventLoop = (ClientEventLoop) channel.eventLoop();
+
     private State state = State.READY;
     private volatile boolean isDraining;
     private boolean isReadingPaused;
+
+    /** Whether the next message has waited among the event loop's deferred queries. */
+    private boolean isDeferred;
 
     private long idleDeadlineNanos;
     private long idleTimerDeadlineNanos;
@@ -69,6 +78,17 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         processInput();
     }
 
+    /** Runs {@code task} later, on the event loop that owns the session then. Thread-safe. */
+    void submitTask(Runnable task) {
+        eventLoop.execute(() -> {
+            if (eventLoop.inEventLoop()) {
+                task.run();
+            } else {
+                submitTask(task);
+            }
+        });
+    }
+
     /** Cancels the running statement if {@code clientSecretKey} is right. Thread-safe. */
     void cancel(int clientSecretKey) {
         if (clientSecretKey == secretKey) {
@@ -78,12 +98,12 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     @Override
     public void cancelStatement() {
-        channel.eventLoop().execute(() -> session.cancel());
+        submitTask(() -> session.cancel());
     }
 
     @Override
     public void terminate(SqlException error) {
-        channel.eventLoop().execute(() -> {
+        submitTask(() -> {
             terminationError = error;
             session.cancel(error);
             if (state == State.AWAITING_WRITABILITY) {
@@ -97,7 +117,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     /** Ends the session as soon as it is idle. Thread-safe. */
     void notifyDrain() {
         isDraining = true;
-        channel.eventLoop().execute(this::processInput);
+        submitTask(this::processInput);
     }
 
     @Override
@@ -110,12 +130,10 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         isClosing = true;
-        if (idleTimer != null) {
-            idleTimer.cancel(false);
-        }
+        cancelIdleTimer();
         if (state == State.ON_WORKER) {
             session.cancel();
-        } else if (state != State.AWAITING_CALLBACK) {
+        } else if (state != State.AWAITING_CALLBACK && state != State.CLOSED) {
             closeSession();
         }
     }
@@ -152,6 +170,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     }
 
     private void handleMessages() {
+        eventLoop.startSlice();
+        boolean wasDeferred = isDeferred;
+        isDeferred = false;
         for (int messageCount = 0; messageCount < MAX_CONSECUTIVE_MESSAGES; messageCount++) {
             Suspension suspension = session.getSuspension();
             if (terminationError != null && !(suspension instanceof Suspension.Completion)) {
@@ -169,9 +190,30 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 closeAfterOutput();
                 return;
             }
+            boolean defersQueries = MessageDispatcher.startsStatement(reader)
+                    && (wasDeferred
+                            ? messageCount > 0 && eventLoop.isSliceOver()
+                            : eventLoop.hasDeferredQueries() || eventLoop.isSliceOver());
+            if (defersQueries && MessageDispatcher.startsQuery(reader, session)) {
+                deferQuery();
+                return;
+            }
             MessageDispatcher.dispatch(reader, session);
         }
         suspend(Objects.requireNonNullElse(session.getSuspension(), Suspension.OUTPUT));
+    }
+
+    private void deferQuery() {
+        reader.unreadMessage();
+        sendOutput();
+        if (!channel.isWritable()) {
+            suspend(Suspension.OUTPUT);
+            return;
+        }
+        reportMemory();
+        state = State.AWAITING_CALLBACK;
+        isDeferred = true;
+        eventLoop.deferQuery(this::continueSession);
     }
 
     private void awaitInput() {
@@ -187,7 +229,34 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             writer.trim();
         }
         reportMemory();
-        startIdleTimeout();
+        ClientEventLoop targetLoop = eventLoop.selectLoop(processId);
+        if (!targetLoop.equals(eventLoop) && state == State.READY && !isClosing) {
+            moveToLoop(targetLoop);
+        } else {
+            startIdleTimeout();
+        }
+    }
+
+    /** Input that arrives during the move is only buffered. */
+    private void moveToLoop(ClientEventLoop targetLoop) {
+        state = State.AWAITING_CALLBACK;
+        cancelIdleTimer();
+        channel.deregister().addListener(_ -> {
+            if (channel.isOpen()) {
+                targetLoop.register(channel);
+                eventLoop = targetLoop;
+            }
+            submitTask(this::completeMove);
+        });
+    }
+
+    private void completeMove() {
+        // Without a registration, the channel reports neither that it has closed nor that it can write again.
+        isClosing |= !channel.isOpen();
+        if (!isClosing) {
+            channel.flush();
+        }
+        continueSession();
     }
 
     private void reportMemory() {
@@ -202,7 +271,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         switch (suspension) {
             case Suspension.Completion(var future) -> {
                 state = State.AWAITING_CALLBACK;
-                future.whenComplete((_, _) -> channel.eventLoop().execute(this::continueSession));
+                future.whenComplete((_, _) -> submitTask(this::continueSession));
             }
             case Suspension.Worker _ -> {
                 state = State.ON_WORKER;
@@ -222,16 +291,16 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private void scheduleContinuation() {
         state = State.AWAITING_CALLBACK;
-        channel.eventLoop().execute(this::continueSession);
+        submitTask(this::continueSession);
     }
 
     private void resumeOnWorker() {
         try {
             session.resume(true);
         } catch (RuntimeException | Error e) {
-            channel.eventLoop().execute(() -> closeAfterFailure(e));
+            submitTask(() -> closeAfterFailure(e));
         }
-        channel.eventLoop().execute(this::continueSession);
+        submitTask(this::continueSession);
     }
 
     private void continueSession() {
@@ -262,13 +331,18 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         }
     }
 
-    private void scheduleIdleTimer() {
+    private void cancelIdleTimer() {
         if (idleTimer != null) {
             idleTimer.cancel(false);
+            idleTimer = null;
         }
+    }
+
+    private void scheduleIdleTimer() {
+        cancelIdleTimer();
         idleTimerDeadlineNanos = idleDeadlineNanos;
-        idleTimer = channel.eventLoop()
-                .schedule(this::checkIdleTimeout, idleDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        idleTimer =
+                eventLoop.schedule(this::checkIdleTimeout, idleDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
 
     private void checkIdleTimeout() {
@@ -285,6 +359,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     }
 
     private void closeSession() {
+        state = State.CLOSED;
         reader.releaseBudget();
         session.close();
         server.unregisterSession(processId);

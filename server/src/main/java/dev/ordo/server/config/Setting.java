@@ -41,12 +41,10 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "20000",
             "Further connections are refused with SQLSTATE 53300.",
             text -> parseInteger(text, 1, 1_000_000));
-    // Half as many as the default save 15% of their CPU at moderate loads, but halve the capacity for statements. Set
-    // that where the peak load is known to fit. See journal/request-path.md.
     public static final Setting<Optional<Integer>> CLIENT_IO_THREADS = define(
             "client.io_threads",
             AUTOMATIC,
-            "The threads that serve clients and run short statements; auto is half of cpu.count.",
+            "The most threads that serve clients and run short statements; auto is half of cpu.count.",
             allowAutomatic(text -> parseInteger(text, 1, 4096)));
     public static final Setting<Optional<String>> PEER_LISTEN_ADDRESS = define(
             "peer.listen_address",

@@ -1,0 +1,121 @@
+package dev.ordo.pgwire;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * An event loop on which updates overtake queries. Queries run at once only during the first time slice after a poll.
+ * Later ones are deferred, and run a slice at a time between polls. See journal/client-event-loops.md.
+ */
+final class ClientEventLoop extends SingleThreadIoEventLoop {
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
+    private final LoopCountController controller;
+    private final List<ClientEventLoop> allLoops;
+    private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
+    private boolean hasSliceStarted;
+    private long sliceStartNanos;
+    private long reportStartNanos = System.nanoTime();
+    private long busyNanos;
+
+    private ClientEventLoop(
+            IoEventLoopGroup parent,
+            Executor executor,
+            IoHandlerFactory handlerFactory,
+            LoopCountController controller,
+            List<ClientEventLoop> allLoops) {
+        super(parent, executor, handlerFactory);
+        this.controller = controller;
+        this.allLoops = allLoops;
+    }
+
+    static EventLoopGroup createGroup(int threadCount, LoopCountController controller, ThreadFactory threadFactory) {
+        List<ClientEventLoop> allLoops = new ArrayList<>();
+        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+                allLoops.add(new ClientEventLoop(this, executor, handlerFactory, controller, allLoops));
+                return allLoops.getLast();
+            }
+        };
+    }
+
+    /** Returns the loop that should now serve the session with {@code processId}. */
+    ClientEventLoop selectLoop(int processId) {
+        return allLoops.get(processId % controller.getLoopCount());
+    }
+
+    /** Starts the current poll's time slice, unless it has started. */
+    void startSlice() {
+        if (!hasSliceStarted) {
+            hasSliceStarted = true;
+            sliceStartNanos = System.nanoTime();
+        }
+    }
+
+    boolean isSliceOver() {
+        return System.nanoTime() - sliceStartNanos > SLICE_NANOS;
+    }
+
+    boolean hasDeferredQueries() {
+        return !deferredQueries.isEmpty();
+    }
+
+    /** Runs {@code query} after those deferred earlier. Call it on this loop. */
+    void deferQuery(Runnable query) {
+        deferredQueries.add(query);
+    }
+
+    @Override
+    protected int runIo() {
+        hasSliceStarted = false;
+        return super.runIo();
+    }
+
+    @Override
+    protected boolean hasTasks() {
+        return super.hasTasks() || hasDeferredQueries();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+        super.afterRunningAllTasks();
+        if (hasDeferredQueries()) {
+            startSlice();
+        }
+        long workStartNanos = sliceStartNanos;
+        if (hasDeferredQueries()) {
+            runDeferredQueries();
+        }
+        long nowNanos = System.nanoTime();
+        busyNanos += hasSliceStarted ? nowNanos - workStartNanos : 0;
+        if (nowNanos - reportStartNanos >= LoopCountController.REPORT_INTERVAL_NANOS) {
+            controller.reportLoad(busyNanos, nowNanos - reportStartNanos, nowNanos);
+            reportStartNanos = nowNanos;
+            busyNanos = 0;
+        }
+    }
+
+    /** Queries get as much time as the other work of this poll took, so that updates cannot starve them. */
+    private void runDeferredQueries() {
+        long nowNanos = System.nanoTime();
+        long deadlineNanos = nowNanos + Math.max(SLICE_NANOS, nowNanos - sliceStartNanos);
+        do {
+            sliceStartNanos = nowNanos;
+            safeExecute(deferredQueries.remove());
+            nowNanos = System.nanoTime();
+        } while (hasDeferredQueries() && nowNanos - deadlineNanos < 0);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.ordo.pgwire;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses how many event loops serve sessions. A busier loop is woken less often for the same requests, so the count is
+ * the smallest that leaves headroom. See journal/client-event-loops.md. Thread-safe.
+ */
+final class LoopCountController {
+    /** The time that a loop's report covers, at least. */
+    static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final long AVERAGING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A loop is removed if the others then stay below this utilization. */
+    private static final double LOW_UTILIZATION = 0.5;
+
+    /** A loop is added above this mean utilization. */
+    private static final double HIGH_UTILIZATION = 0.6;
+
+    /** One report above this utilization doubles the count. */
+    private static final double SATURATED_UTILIZATION = 0.95;
+
+    private final int maxLoopCount;
+    private volatile int loopCount;
+    private long intervalStartNanos;
+    private long intervalBusyNanos;
+
+    LoopCountController(int maxLoopCount, long nowNanos) {
+        this.maxLoopCount = maxLoopCount;
+        this.loopCount = maxLoopCount;
+        this.intervalStartNanos = nowNanos;
+    }
+
+    int getLoopCount() {
+        return loopCount;
+    }
+
+    /** Records that one loop has worked for {@code busyNanos} of the last {@code elapsedNanos}. */
+    synchronized void reportLoad(long busyNanos, long elapsedNanos, long nowNanos) {
+        intervalBusyNanos += busyNanos;
+        if (busyNanos > SATURATED_UTILIZATION * elapsedNanos) {
+            startInterval(2 * loopCount, nowNanos);
+        } else if (nowNanos - intervalStartNanos >= AVERAGING_INTERVAL_NANOS) {
+            double load = (double) intervalBusyNanos / (nowNanos - intervalStartNanos);
+            int keptCount = load < LOW_UTILIZATION * (loopCount - 1) ? loopCount - 1 : loopCount;
+            startInterval(Math.max(keptCount, (int) Math.ceil(load / HIGH_UTILIZATION)), nowNanos);
+        }
+    }
+
+    private void startInterval(int newLoopCount, long nowNanos) {
+        loopCount = Math.min(newLoopCount, maxLoopCount);
+        intervalStartNanos = nowNanos;
+        intervalBusyNanos = 0;
+    }
+}
