@@ -62,6 +62,11 @@ final class RandomStatements {
             UPDATE parents p SET value = value + 1 WHERE id IN (SELECT price FROM carts WHERE price > #10)
             UPDATE parents SET value = (SELECT count(*) FROM carts WHERE price > #10) WHERE id = #3
             SELECT count(*) > #5 FROM carts WHERE price > #10
+            SELECT to_char(count(*), '9999') FROM carts WHERE price > #10
+            UPDATE parents SET value = s.total FROM (SELECT sum(price) total FROM carts WHERE price < #10 AND NOT is_expired) s WHERE id = #3
+            SELECT sum(id) FROM carts, generate_series(1, 6000) WHERE price = 1 + #9
+            UPDATE items SET amount = 0 WHERE amount IS NULL
+            DELETE FROM items WHERE code > #100 AND amount = #10
             CALL expire_carts(get_value(#3))
             DO $$ DECLARE bound int := (SELECT value FROM parents WHERE id = #3); BEGIN UPDATE carts SET price = 0 WHERE price > bound; END $$
             DO $$ DECLARE bound int; BEGIN SELECT value INTO bound FROM parents WHERE id = #3; DELETE FROM carts WHERE price > bound; END $$
@@ -73,6 +78,7 @@ final class RandomStatements {
             CREATE INDEX index_#3 ON items (code) WHERE amount > 3
             CREATE INDEX index_#3 ON items (extra, id)
             CREATE UNIQUE INDEX index_#3 ON items (code)
+            CREATE UNIQUE INDEX index_#3 ON items ((code % 100)) WHERE amount > 0
             ALTER TABLE items ADD CONSTRAINT constraint_#3 UNIQUE (code)
             ALTER TABLE items ADD CONSTRAINT constraint_#3 CHECK (amount >= 0)
             ALTER TABLE items ADD CONSTRAINT constraint_#3 FOREIGN KEY (parent_id) REFERENCES parents
