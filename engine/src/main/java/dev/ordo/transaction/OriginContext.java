@@ -244,6 +244,11 @@ final class OriginContext implements ExecutionContext {
         }
     }
 
+    /** Returns whether the current statement has read more rows than it may on an event loop. */
+    boolean isLong() {
+        return chargedRowCount > MAX_NON_BLOCKING_ROW_COUNT;
+    }
+
     /** Throws {@link WouldBlockException} on an event loop. */
     void requireWorker() {
         if (isNonBlocking) {
@@ -414,7 +419,7 @@ final class OriginContext implements ExecutionContext {
             }
         }
         if (chargedRowCount / INTERRUPT_CHECK_ROW_COUNT != previousCount / INTERRUPT_CHECK_ROW_COUNT) {
-            if (chargedRowCount > MAX_NON_BLOCKING_ROW_COUNT) {
+            if (isLong()) {
                 requireWorker();
             }
             client.checkInterrupted();

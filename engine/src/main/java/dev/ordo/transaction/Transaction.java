@@ -227,7 +227,7 @@ public final class Transaction {
      */
     public QueryResult execute(PreparedSql statement, @Nullable Object[] parameters, ReadMode mode) {
         boolean isUpdate = !statement.isReadOnly();
-        if (statement.isDdl() && mode == ReadMode.NON_BLOCKING) {
+        if (mode == ReadMode.NON_BLOCKING && (statement.isDdl() || site.longStatements.contains(statement))) {
             throw WouldBlockException.INSTANCE;
         }
         RecordingTransaction current = enterStatement(isUpdate, mode);
@@ -236,7 +236,10 @@ public final class Transaction {
         }
         retry = null;
         QueryResult result = runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
-        if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
+        if (mode == ReadMode.BLOCKING) {
+site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
+}
+if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
             // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
             boolean isSchemaChange = current.hasStructuralWrites() && !current.hasReadRows() && !statement.isDdl();
             retry = new StatementRetry(connection, statement, parameters, result, snapshotNanos, isSchemaChange);

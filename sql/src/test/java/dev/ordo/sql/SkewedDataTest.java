@@ -22,6 +22,10 @@ CREATE TABLE buyers (id int PRIMARY KEY, name text, kind int)
 CREATE TABLE sales (id int PRIMARY KEY, tenant int, buyer int, state text, code text, day int, sent int, tags bytea[])
 INSERT INTO buyers SELECT i, 'n' || i, 1 FROM generate_series(1, 1000) i
 INSERT INTO sales SELECT i, (i %% 1000 = 7)::int, i %% 1000 + 1, CASE WHEN i < 9 OR i %% 500 = 0 THEN 'new' ELSE 'done' END, 'c' || i, i / 3, nullif(i %% 3000, 0), '{a}' FROM generate_series(1, %d) i
+CREATE TABLE trips (id int PRIMARY KEY, departure timestamp, day date)
+INSERT INTO trips SELECT i, t, t FROM generate_series(1, 10000) i, LATERAL (SELECT timestamp '2030-03-01' + i * interval '40 min' t) s
+CREATE INDEX ON trips (departure)
+CREATE INDEX ON trips (day DESC)
 CREATE INDEX ON buyers (kind)
 CREATE INDEX ON buyers (name)
 CREATE INDEX ON sales (tenant)
@@ -65,7 +69,11 @@ CREATE INDEX ON sales (sent)
                 "SELECT * FROM (SELECT buyer, sum(id) OVER (PARTITION BY buyer ORDER BY day) FROM sales) s WHERE buyer = 7 AND sum > 9",
                 "SELECT id FROM sales UNION ALL SELECT day FROM sales UNION ALL SELECT id FROM buyers ORDER BY 1 LIMIT 9 OFFSET 2",
                 "SELECT count(*) FROM buyers b WHERE NOT EXISTS (SELECT FROM sales WHERE buyer = b.id AND state = 'new')",
-                "UPDATE sales SET tags = tags || tags WHERE tenant = 0 AND code IN ('c20', 'c20001') RETURNING id, tags"
+                "SELECT id FROM trips WHERE departure <= timestamptz '2030-03-02 04:00+02'",
+"SELECT id FROM trips WHERE departure > now() + interval '100 years'",
+"SELECT id FROM trips WHERE day > timestamp '2030-04-01 12:00' AND day <= timestamp '2030-04-03'",
+"SELECT id FROM trips WHERE day = timestamptz '2030-04-01 00:00+00'",
+"UPDATE sales SET tags = tags || tags WHERE tenant = 0 AND code IN ('c20', 'c20001') RETURNING id, tags"
             })
     void readsFractionOfTable(String statement) {
         comparison.compare(statement);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs preferred, and changes to an equivalent alternative that proves cheaper on the actual rows. Each time that the
- * rows charged by preferred have doubled, every alternative gets a {@link Trial} with a budget in proportion to them.
+ * rows charged by preferred have grown by a quarter, the {@link Trial} of every alternative gets a budget in proportion to them.
  * The choice depends on row counts alone, so it is the same at every site.
  *
  * @param slots all slots that the consumer reads. After a change, they identify the rows that were already returned
@@ -63,7 +63,8 @@ public record Adaptive(Operator preferred, List<Alternative> alternatives, int[]
         /** How often the alternative's cursor still has to skip each of returnedRows; null before the change. */
         private @Nullable Map<@Nullable Object, Integer> skipCounts;
 
-        private Operator operator = preferred;
+        private List<Trial> trials = List.of();
+private Operator operator = preferred;
         private @Nullable Cursor source;
         private @Nullable RowMonitor outerMonitor;
         private long chargedRowCount;
@@ -133,9 +134,13 @@ public record Adaptive(Operator preferred, List<Alternative> alternatives, int[]
             if (chargedRowCount < nextTrialRowCount || frame.execution.getDepth() != depth) {
                 return;
             }
-            nextTrialRowCount = chargedRowCount * 2;
-            for (Alternative alternative : alternatives) {
-                if (Trial.fitsBudget(alternative.trial, (long) (chargedRowCount * alternative.budgetRatio), frame)) {
+            nextTrialRowCount = chargedRowCount + Math.max(FIRST_TRIAL_ROW_COUNT, chargedRowCount / 4);
+            if (trials.isEmpty()) {
+                trials = alternatives.stream().map(alternative -> new Trial(alternative.trial, frame)).toList();
+            }
+            for (int index = 0; index < trials.size(); index++) {
+                Alternative alternative = alternatives.get(index);
+                if (trials.get(index).fitsBudget((long) (chargedRowCount * alternative.budgetRatio))) {
                     operator = alternative.operator;
                     throw new AbandonedException(this);
                 }
@@ -143,6 +148,7 @@ public record Adaptive(Operator preferred, List<Alternative> alternatives, int[]
         }
 
         private void closeSource() {
+trials.forEach(Trial::close);
             if (source != null) {
                 source.close();
                 source = null;

@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -7,28 +8,54 @@ import java.util.List;
  * Adaptive}, a {@link Trial} decides that.
  */
 public record AdaptiveLookup(Operator indexed, HashLookup hashed, int stateIndex) implements Operator {
-    private static final int FIRST_TRIAL_OPEN_COUNT = 256;
+    private static final int FIRST_TRIAL_ROW_COUNT = 256;
 
     /** Bounds the size of the hash table. */
-    private static final int MAX_TRIAL_OPEN_COUNT = 32_768;
+    private static final int MAX_TRIAL_ROW_COUNT = 32_768;
 
-    private static final class State {
-        long openCount;
+    /** Counts the rows that the lookups charge. */
+    private static final class State implements RowMonitor {
+        long chargedRowCount;
+        long nextTrialRowCount = FIRST_TRIAL_ROW_COUNT;
         boolean usesHashTable;
+        @Nullable RowMonitor outerMonitor;
+
+        @Override
+        public void addRows(int rowCount) {
+            chargedRowCount += rowCount;
+            if (outerMonitor != null) {
+                outerMonitor.addRows(rowCount);
+            }
+        }
     }
 
     @Override
     public Cursor open(Frame frame) {
         State state = frame.getState(stateIndex) instanceof State existing ? existing : new State();
         frame.setState(stateIndex, state);
-        long openCount = ++state.openCount;
         if (!state.usesHashTable
-                && Long.bitCount(openCount) == 1
-                && openCount >= FIRST_TRIAL_OPEN_COUNT
-                && openCount <= MAX_TRIAL_OPEN_COUNT) {
-            state.usesHashTable = Trial.fitsBudget(hashed.input(), openCount, frame);
+                && ++state.chargedRowCount >= state.nextTrialRowCount
+                && state.nextTrialRowCount <= MAX_TRIAL_ROW_COUNT) {
+            try (Trial trial = new Trial(hashed.input() instanceof TableScan scan ? scan.withEntriesOnly() : hashed.input(), frame)) {
+                state.usesHashTable = trial.fitsBudget(state.nextTrialRowCount);
+            }
+            state.nextTrialRowCount *= 2;
         }
-        return (state.usesHashTable ? hashed : indexed).open(frame);
+        if (state.usesHashTable) {
+            return hashed.open(frame);
+        }
+        return new Cursor.Forwarding(indexed.open(frame)) {
+            @Override
+            public boolean next() {
+                state.outerMonitor = frame.execution.rowMonitor;
+                frame.execution.rowMonitor = state;
+                try {
+                    return source.next();
+                } finally {
+                    frame.execution.rowMonitor = state.outerMonitor;
+                }
+            }
+        };
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.ordo.sql.executor;
 
+import dev.ordo.sql.type.DateTimes;
+import java.util.stream.IntStream;
+import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.SqlType;
@@ -9,6 +12,7 @@ import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -321,6 +325,27 @@ public final class Construct extends Scalar {
             return length > 0
                     ? text.substring(0, length - 1) + (char) (text.charAt(length - 1) + 1)
                     : Character.toString(Character.MAX_CODE_POINT).repeat(IndexLayout.MAX_KEY_BYTES / 4);
+        });
+    }
+
+    /**
+     * Creates an inclusive bound for the dates or timestamps of keyType that, cast to the type of timestamp, are on one side of it.
+     * Near a change of the time zone's offset it is wider by that change.
+     */
+    public static Scalar createTimeBound(Scalar timestamp, SqlType keyType, boolean isUpper) {
+        return create((isUpper ? "LAST_" : "FIRST_") + keyType, keyType, List.of(timestamp), (operands, frame) -> {
+            Long micros = (Long) operands[0].evaluate(frame);
+            if (micros == null || !DateTimes.isFinite(micros)) {
+                return micros;
+            }
+            SqlTimeZone zone = timestamp.getType().kind() == TypeKind.TIMESTAMPTZ ? frame.execution.getTimeZone() : SqlTimeZone.UTC;
+            IntSummaryStatistics offsets = IntStream.rangeClosed(-2, 2)
+                    .map(dayCount -> zone.getOffsetSeconds(micros + dayCount * DateTimes.MICROS_PER_DAY))
+                    .summaryStatistics();
+            long localMicros = micros + (isUpper ? offsets.getMax() : offsets.getMin()) * DateTimes.MICROS_PER_SECOND;
+            return keyType.kind() == TypeKind.DATE
+                    ? DateTimes.getDate(isUpper ? localMicros : localMicros + DateTimes.MICROS_PER_DAY - 1)
+                    : localMicros;
         });
     }
 

@@ -16,7 +16,10 @@ public final class Frame {
     /** The view that the plan's table scans read. */
     final KeyValueTransaction reader;
 
-    private @Nullable Object[] states = EMPTY;
+    /** The trial that runs in this frame, if any. */
+@Nullable Trial trial;
+
+private @Nullable Object[] states = EMPTY;
 
     Frame(Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
         this.execution = execution;

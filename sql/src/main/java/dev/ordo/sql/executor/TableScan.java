@@ -19,10 +19,11 @@ public final class TableScan implements Operator {
      * Where the columns of an entry go.
      *
      * @param rowDecoder null if the entries of a secondary index hold all needed columns, which entryDecoder reads
+     * @param matchDecoder if not null, it reads the columns that no condition needs, of the rows that pass the filters
      * @param keySlot receives the row's key, unless it is -1
      */
     public record Output(
-            TableLayout.@Nullable Decoder rowDecoder, TableLayout.@Nullable KeyDecoder entryDecoder, int keySlot) {}
+            TableLayout.@Nullable Decoder rowDecoder, TableLayout.@Nullable KeyDecoder entryDecoder, TableLayout.@Nullable Decoder matchDecoder, int keySlot) {}
 
     /**
      * How the index is read.
@@ -107,7 +108,7 @@ public final class TableScan implements Operator {
                 description,
                 tablePrefix,
                 ranges,
-                new Output(null, new TableLayout.KeyDecoder(0, new Index.Key[0], new int[0]), -1),
+                new Output(null, new TableLayout.KeyDecoder(0, new Index.Key[0], new int[0]), null, -1),
                 mode,
                 List.of(),
                 condition);
@@ -139,7 +140,13 @@ public final class TableScan implements Operator {
         if (output.keySlot >= 0) {
             frame.slots[output.keySlot] = rowKey;
         }
-        return frame.areAllTrue(filters);
+        if (!frame.areAllTrue(filters)) {
+            return false;
+        }
+        if (output.matchDecoder != null) {
+            decodeRow(output.matchDecoder, rowKey, rowValue, frame);
+        }
+        return true;
     }
 
     private static void decodeRow(TableLayout.Decoder decoder, byte[] rowKey, byte[] rowValue, Frame frame) {
@@ -166,14 +173,17 @@ public final class TableScan implements Operator {
 
         @Override
         public boolean next() {
-            while (true) {
+offerPause();
+while (true) {
                 KeyValueCursor current = entries;
                 while (current != null && current.next()) {
                     frame.execution.chargeRows(1);
                     if (acceptEntry(current.getKey(), current.getValue(), frame)) {
                         current.markMatch();
+                        
                         return true;
                     }
+                    offerPause();
                 }
                 close();
                 if (!prefixes.hasNext()) {
@@ -184,6 +194,12 @@ public final class TableScan implements Operator {
                 } else if (readPoint(prefixes.next(), frame)) {
                     return true;
                 }
+            }
+        }
+
+        private void offerPause() {
+            if (frame.trial != null) {
+                frame.trial.pauseIfDue(TableScan.this);
             }
         }
 

@@ -1,55 +1,119 @@
 package dev.ordo.sql.executor;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import dev.ordo.sql.error.SqlException;
+/**
+ * A run of an operator without side effects, outside the read set, that only tells whether it fits a budget. It pauses between
+ * two rows of its outermost scan, and continues when the budget has grown.
+ */
+final class Trial implements RowMonitor, AutoCloseable {
+    private final Operator operator;
+    private final Frame outerFrame;
+    private final List<TableScan> outermostScans = new ArrayList<>();
+    private @Nullable Cursor rows;
+    private long chargedRowCount;
+    private long rowBudget;
 
-/** A run of an operator without side effects, outside the read set, that only tells whether it fits a budget. */
-final class Trial implements RowMonitor {
-    private long remainingRowCount;
+    /** A run that could not pause starts anew, once the budget has reached this. */
+    private long minRowBudget;
 
-    private Trial(long rowBudget) {
-        this.remainingRowCount = rowBudget;
+    private boolean isPaused;
+
+    /** The trial leaves outerFrame as it is. */
+    Trial(Operator operator, Frame outerFrame) {
+        this.operator = operator;
+        this.outerFrame = outerFrame;
+        collectOutermostScans(operator);
     }
 
-    /** Returns whether operator ends before it has charged more than rowBudget rows. It leaves frame as it is. */
-    static boolean fitsBudget(Operator operator, long rowBudget, Frame frame) {
-        Execution execution = frame.execution;
-        Frame trialFrame = new Frame(
-                execution,
-                ForwardingTransaction.withUnrecordedReads(frame.reader),
-                frame.parameters,
-                frame.slots.clone());
+    /** Descends through the operators whose cursors can be advanced again after their first input has thrown. */
+    private void collectOutermostScans(Operator node) {
+        switch (node) {
+            case TableScan scan -> outermostScans.add(scan);
+            case Adaptive _ -> node.getInputs().forEach(this::collectOutermostScans);
+            case NestedLoop _, Operators.Filter _, Operators.Project _, Operators.Gate _, Operators.Limit _ ->
+                collectOutermostScans(node.getInputs().getFirst());
+            default -> {}
+        }
+    }
+
+    /** Returns whether the operator ends within about newRowBudget rows, counted from its start. */
+    boolean fitsBudget(long newRowBudget) {
+        if (newRowBudget < minRowBudget || newRowBudget <= chargedRowCount) {
+            return false;
+        }
+        rowBudget = newRowBudget;
+        isPaused = false;
+        Execution execution = outerFrame.execution;
         RowMonitor outerMonitor = execution.rowMonitor;
-        Trial trial = new Trial(rowBudget);
-        execution.rowMonitor = trial;
+        execution.rowMonitor = this;
         try {
-            return execution.runNested(0, () -> {
-                try (Cursor rows = operator.open(trialFrame)) {
-                    boolean hasRow = true;
-                    while (hasRow) {
-                        hasRow = rows.next();
-                    }
-                }
-                return true;
-            });
+            return execution.runNested(0, this::runToEnd);
         } catch (AbandonedException e) {
-            e.rethrowUnlessFrom(trial);
+            e.rethrowUnlessFrom(this);
+            if (!isPaused) {
+                minRowBudget = 2 * rowBudget;
+                close();
+            }
             return false;
         } catch (SqlException e) {
             // A data exception may stem from a row that the running plan never evaluates.
             if (!e.code().startsWith("22")) {
                 throw e;
             }
+            minRowBudget = Long.MAX_VALUE;
             return false;
         } finally {
             execution.rowMonitor = outerMonitor;
         }
     }
 
+    private boolean runToEnd() {
+        if (rows == null) {
+            Frame frame = new Frame(
+                    outerFrame.execution,
+                    ForwardingTransaction.withUnrecordedReads(outerFrame.reader),
+                    outerFrame.parameters,
+                    outerFrame.slots.clone());
+            frame.trial = this;
+            rows = operator.open(frame);
+        }
+        boolean hasRow = true;
+        while (hasRow) {
+            hasRow = rows.next();
+        }
+        return true;
+    }
+
+    /** Called before scan advances. */
+    void pauseIfDue(TableScan scan) {
+        if (chargedRowCount > rowBudget && outermostScans.contains(scan)) {
+            isPaused = true;
+            throw new AbandonedException(this);
+        }
+    }
+
     @Override
     public void addRows(int rowCount) {
-        remainingRowCount -= rowCount;
-        if (remainingRowCount < 0) {
+        chargedRowCount += rowCount;
+        if (chargedRowCount > (outermostScans.isEmpty() ? rowBudget : 2 * rowBudget)) {
             throw new AbandonedException(this);
+        }
+    }
+
+    @Override
+    public void close() {
+        Cursor closed = rows;
+        rows = null;
+        chargedRowCount = 0;
+        if (closed != null) {
+            // Its memory was released when it paused.
+            outerFrame.execution.runNested(0, () -> {
+                closed.close();
+                return true;
+            });
         }
     }
 }

@@ -94,8 +94,8 @@ final class AccessPlanner {
                         .sorted(Comparator.comparingDouble(Plan::cost))
                         .limit(MAX_ALTERNATIVE_COUNT)
                         .map(plan -> plan.operator() instanceof TableScan scan
-                                ? new Adaptive.Alternative(scan, scan.withEntriesOnly(), 2)
-                                : new Adaptive.Alternative(plan.operator(), plan.operator(), 0.25))
+                                ? new Adaptive.Alternative(scan, scan.withEntriesOnly(), 3)
+                                : new Adaptive.Alternative(plan.operator(), plan.operator(), 0.5))
                         .toList(),
                 slots.stream().toArray());
     }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.KeyCodec;
@@ -187,8 +188,7 @@ final class IndexPath {
                     && isKey(call.getOperand(0), keyIndex)) {
                 matchPattern(call.getOperand(1), keyIndex);
                 narrowingFilters.add(filter);
-            } else {
-                hasBound |=
+            } else if (!matchTimeBound(filter, keyIndex)) { hasBound |=
                         Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL) && isKey(filter.getOperand(0), keyIndex);
             }
         }
@@ -209,6 +209,26 @@ final class IndexPath {
             return true;
         }
         return false;
+    }
+
+    /** Bounds a date or timestamp key that filter casts to a wider type, as {@code expires_at < now()} does. */
+    private boolean matchTimeBound(Scalar filter, int keyIndex) {
+        SqlType keyType = keys.get(keyIndex).type();
+        Comparison comparison = binder.hasAdaptivePlans() && (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
+                ? Comparison.find(filter, operand -> operand instanceof Construct cast
+                        && (cast.getName().equals("::" + Types.TIMESTAMPTZ) || cast.getName().equals("::" + Types.TIMESTAMP))
+                        && isKey(cast.getOperand(0), keyIndex))
+                : null;
+        if (comparison == null || !isKnownAtOpen(comparison.value())) {
+            return false;
+        }
+        for (String operator : List.of(">", "<")) {
+            if (comparison.operator().startsWith(operator) || comparison.operator().equals("=")) {
+                setBound(operator, List.of(Construct.createTimeBound(comparison.value(), keyType, operator.equals("<"))), true);
+            }
+        }
+        narrowingFilters.add(filter);
+        return true;
     }
 
     private void matchRowBound(Scalar filter, int firstKeyIndex) {
@@ -319,7 +339,7 @@ final class IndexPath {
         byte[] prefix = index == null ? layout.getPrefix() : TableLayout.encodePrefix(index.storageId());
         KeyRanges ranges = new KeyRanges(prefix, keys, equalities, lower, upper);
         TableScan.Output output =
-                createOutput(prefix.length, needsKey || binder.referencedSlots.get(source.getKeySlot()));
+                createOutput(prefix.length, isPoint, needsKey || binder.referencedSlots.get(source.getKeySlot()));
         Operator scan = new TableScan(
                 describe(isReverse, output.rowDecoder() == null),
                 layout.getPrefix(),
@@ -348,7 +368,7 @@ final class IndexPath {
                 index == null ? source.table.storageId() : index.storageId(), request.filters(), columns);
     }
 
-    private TableScan.Output createOutput(int prefixLength, boolean needsKey) {
+    private TableScan.Output createOutput(int prefixLength, boolean isPoint, boolean needsKey) {
         BitSet neededSlots = Source.intersect(binder.referencedSlots, source.outputs);
         BitSet keyedSlots = Source.collectSlots(keyExpressions.stream()
                 .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
@@ -357,10 +377,11 @@ final class IndexPath {
                 && !needsKey
                 && Source.subtract(neededSlots, keyedSlots).isEmpty()) {
             return new TableScan.Output(
-                    null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), -1);
+                    null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
         }
-        return new TableScan.Output(
-                layout.createDecoder(source.firstSlot, neededSlots::get), null, needsKey ? source.getKeySlot() : -1);
+        BitSet lateSlots = isPoint || residual.isEmpty() ? new BitSet() : Source.subtract(neededSlots, Source.collectSlots(request.filters()));
+        return new TableScan.Output(layout.createDecoder(source.firstSlot, Source.subtract(neededSlots, lateSlots)::get), null,
+         lateSlots.isEmpty() ? null : layout.createDecoder(source.firstSlot, lateSlots::get), needsKey ? source.getKeySlot() : -1);
     }
 
     /** Returns the text of EXPLAIN, without a reference to the binder. */

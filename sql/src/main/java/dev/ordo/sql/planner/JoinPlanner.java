@@ -129,7 +129,7 @@ final class JoinPlanner {
                 .toList();
         return best.withAlternatives(
                 others.stream()
-                        .map(plan -> new Adaptive.Alternative(plan.operator(), plan.operator(), 0.5 / others.size()))
+                        .map(plan -> new Adaptive.Alternative(plan.operator(), plan.operator(), 0.75 / others.size()))
                         .toList(),
                 binder.getReferencedOutputs(join));
     }

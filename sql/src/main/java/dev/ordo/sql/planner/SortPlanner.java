@@ -137,21 +137,22 @@ final class SortPlanner {
                     List.of(new Adaptive.Alternative(
                             byIndex.operator(),
                             new Operators.Limit(byIndex.operator(), sorted.limit, sorted.offset),
-                            0.5)),
+                            0.75)),
                     slots);
         }
         boolean canBeNarrower = unordered.operator() instanceof Adaptive
                 || unordered.cost() < Math.min(ordered.cost() / 2, Plan.TABLE_ROW_COUNT);
-        return canBeNarrower
-                ? byIndex.withAlternatives(
-                        List.of(new Adaptive.Alternative(
-                                bySort.operator(),
-                                unordered.operator() instanceof TableScan scan
-                                        ? scan.withEntriesOnly()
-                                        : unordered.operator(),
-                                1)),
-                        slots)
-                : byIndex;
+        if (!canBeNarrower) {
+            return byIndex;
+        }
+        List<Operator> candidates = unordered.operator() instanceof Adaptive adaptive ? adaptive.getInputs() : List.of(unordered.operator());
+        return byIndex.withAlternatives(
+                candidates.stream()
+                        .map(candidate -> candidate instanceof TableScan scan
+                                ? new Adaptive.Alternative(addSort(unordered.withOperator(scan), 0).operator(), scan.withEntriesOnly(), 1)
+                                : new Adaptive.Alternative(addSort(unordered.withOperator(candidate), 0).operator(), candidate, 1.0 / candidates.size()))
+                        .toList(),
+                slots);
     }
 
     private Plan addSort(Plan input, int presortedKeyCount) {
