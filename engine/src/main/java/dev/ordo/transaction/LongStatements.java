@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.PreparedSql;
+
 /**
  * Remembers the statements whose last execution read too many rows for an event loop, so that the next one starts on a worker
  * instead of repeating those rows there. It affects only speed. Thread-safe: a race costs one wrong guess.

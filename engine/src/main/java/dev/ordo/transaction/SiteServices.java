@@ -58,7 +58,7 @@ final class SiteServices {
     final SessionRegistry sessions = new SessionRegistry(Runtime.getRuntime().maxMemory() / 4);
     final StatementStatistics statements = new StatementStatistics();
     final HotRows hotRows = new HotRows();
-final LongStatements longStatements = new LongStatements();
+    final LongStatements longStatements = new LongStatements();
 
     /** The workers that wait for an advisory lock. */
     final Map<Long, Thread> lockWaitersByTicket = new ConcurrentHashMap<>();

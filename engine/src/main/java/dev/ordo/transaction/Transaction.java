@@ -237,9 +237,9 @@ public final class Transaction {
         retry = null;
         QueryResult result = runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
         if (mode == ReadMode.BLOCKING) {
-site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
-}
-if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
+            site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
+        }
+        if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
             // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
             boolean isSchemaChange = current.hasStructuralWrites() && !current.hasReadRows() && !statement.isDdl();
             retry = new StatementRetry(connection, statement, parameters, result, snapshotNanos, isSchemaChange);

@@ -56,6 +56,15 @@ class ConflictScopeTest {
         }
     }
 
+    @Test
+    void ddlWithoutEffectConflictsWithTheCreationOfItsObject() {
+        client.execute("INSERT INTO trips VALUES (3, 0)");
+        client.execute("ALTER TABLE staging DROP IF EXISTS note");
+        other.run("ALTER TABLE staging ADD note text");
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"(SELECT count(*) FROM pg_class)", "(to_regclass('unrelated') IS NULL)::int"})
     void aReaderOfTheCatalogConflictsWithAnyDdl(String expression) {

@@ -70,10 +70,10 @@ CREATE INDEX ON sales (sent)
                 "SELECT id FROM sales UNION ALL SELECT day FROM sales UNION ALL SELECT id FROM buyers ORDER BY 1 LIMIT 9 OFFSET 2",
                 "SELECT count(*) FROM buyers b WHERE NOT EXISTS (SELECT FROM sales WHERE buyer = b.id AND state = 'new')",
                 "SELECT id FROM trips WHERE departure <= timestamptz '2030-03-02 04:00+02'",
-"SELECT id FROM trips WHERE departure > now() + interval '100 years'",
-"SELECT id FROM trips WHERE day > timestamp '2030-04-01 12:00' AND day <= timestamp '2030-04-03'",
-"SELECT id FROM trips WHERE day = timestamptz '2030-04-01 00:00+00'",
-"UPDATE sales SET tags = tags || tags WHERE tenant = 0 AND code IN ('c20', 'c20001') RETURNING id, tags"
+                "SELECT id FROM trips WHERE departure > now() + interval '100 years'",
+                "SELECT id FROM trips WHERE day > timestamp '2030-04-01 12:00' AND day <= timestamp '2030-04-03'",
+                "SELECT id FROM trips WHERE day = timestamptz '2030-04-01 00:00+00'",
+                "UPDATE sales SET tags = tags || tags WHERE tenant = 0 AND code IN ('c20', 'c20001') RETURNING id, tags"
             })
     void readsFractionOfTable(String statement) {
         comparison.compare(statement);

@@ -51,6 +51,9 @@ final class UtilityPlans {
                 execution.denyReplay("DDL");
             }
             execution.checkWriteAllowed("DDL");
+            if (!(statement instanceof DdlStatement.AdvanceSchemaChange)) {
+                execution.reportCatalogRead(); // With IF EXISTS, it may change nothing.
+            }
             String tag = DdlExecutor.execute(
                     statement,
                     execution.getCatalog(),

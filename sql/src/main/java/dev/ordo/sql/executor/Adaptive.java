@@ -64,7 +64,7 @@ public record Adaptive(Operator preferred, List<Alternative> alternatives, int[]
         private @Nullable Map<@Nullable Object, Integer> skipCounts;
 
         private List<Trial> trials = List.of();
-private Operator operator = preferred;
+        private Operator operator = preferred;
         private @Nullable Cursor source;
         private @Nullable RowMonitor outerMonitor;
         private long chargedRowCount;
@@ -136,7 +136,9 @@ private Operator operator = preferred;
             }
             nextTrialRowCount = chargedRowCount + Math.max(FIRST_TRIAL_ROW_COUNT, chargedRowCount / 4);
             if (trials.isEmpty()) {
-                trials = alternatives.stream().map(alternative -> new Trial(alternative.trial, frame)).toList();
+                trials = alternatives.stream()
+                        .map(alternative -> new Trial(alternative.trial, frame))
+                        .toList();
             }
             for (int index = 0; index < trials.size(); index++) {
                 Alternative alternative = alternatives.get(index);
@@ -148,7 +150,7 @@ private Operator operator = preferred;
         }
 
         private void closeSource() {
-trials.forEach(Trial::close);
+            trials.forEach(Trial::close);
             if (source != null) {
                 source.close();
                 source = null;

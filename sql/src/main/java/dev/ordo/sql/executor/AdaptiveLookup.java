@@ -1,7 +1,7 @@
 package dev.ordo.sql.executor;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks rows up through an index, until those lookups have cost more than the hash table of hashed would. As in {@link
@@ -18,7 +18,9 @@ public record AdaptiveLookup(Operator indexed, HashLookup hashed, int stateIndex
         long chargedRowCount;
         long nextTrialRowCount = FIRST_TRIAL_ROW_COUNT;
         boolean usesHashTable;
-        @Nullable RowMonitor outerMonitor;
+
+        @Nullable
+        RowMonitor outerMonitor;
 
         @Override
         public void addRows(int rowCount) {
@@ -36,7 +38,8 @@ public record AdaptiveLookup(Operator indexed, HashLookup hashed, int stateIndex
         if (!state.usesHashTable
                 && ++state.chargedRowCount >= state.nextTrialRowCount
                 && state.nextTrialRowCount <= MAX_TRIAL_ROW_COUNT) {
-            try (Trial trial = new Trial(hashed.input() instanceof TableScan scan ? scan.withEntriesOnly() : hashed.input(), frame)) {
+            try (Trial trial = new Trial(
+                    hashed.input() instanceof TableScan scan ? scan.withEntriesOnly() : hashed.input(), frame)) {
                 state.usesHashTable = trial.fitsBudget(state.nextTrialRowCount);
             }
             state.nextTrialRowCount *= 2;

@@ -1,10 +1,9 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.type.DateTimes;
-import java.util.stream.IntStream;
-import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An expression with its own syntax or its own rules for nulls and for the order of evaluation. */
@@ -338,7 +338,9 @@ public final class Construct extends Scalar {
             if (micros == null || !DateTimes.isFinite(micros)) {
                 return micros;
             }
-            SqlTimeZone zone = timestamp.getType().kind() == TypeKind.TIMESTAMPTZ ? frame.execution.getTimeZone() : SqlTimeZone.UTC;
+            SqlTimeZone zone = timestamp.getType().kind() == TypeKind.TIMESTAMPTZ
+                    ? frame.execution.getTimeZone()
+                    : SqlTimeZone.UTC;
             IntSummaryStatistics offsets = IntStream.rangeClosed(-2, 2)
                     .map(dayCount -> zone.getOffsetSeconds(micros + dayCount * DateTimes.MICROS_PER_DAY))
                     .summaryStatistics();

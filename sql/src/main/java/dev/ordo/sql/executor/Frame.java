@@ -17,9 +17,10 @@ public final class Frame {
     final KeyValueTransaction reader;
 
     /** The trial that runs in this frame, if any. */
-@Nullable Trial trial;
+    @Nullable
+    Trial trial;
 
-private @Nullable Object[] states = EMPTY;
+    private @Nullable Object[] states = EMPTY;
 
     Frame(Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
         this.execution = execution;

@@ -23,7 +23,10 @@ public final class TableScan implements Operator {
      * @param keySlot receives the row's key, unless it is -1
      */
     public record Output(
-            TableLayout.@Nullable Decoder rowDecoder, TableLayout.@Nullable KeyDecoder entryDecoder, TableLayout.@Nullable Decoder matchDecoder, int keySlot) {}
+            TableLayout.@Nullable Decoder rowDecoder,
+            TableLayout.@Nullable KeyDecoder entryDecoder,
+            TableLayout.@Nullable Decoder matchDecoder,
+            int keySlot) {}
 
     /**
      * How the index is read.
@@ -173,14 +176,14 @@ public final class TableScan implements Operator {
 
         @Override
         public boolean next() {
-offerPause();
-while (true) {
+            offerPause();
+            while (true) {
                 KeyValueCursor current = entries;
                 while (current != null && current.next()) {
                     frame.execution.chargeRows(1);
                     if (acceptEntry(current.getKey(), current.getValue(), frame)) {
                         current.markMatch();
-                        
+
                         return true;
                     }
                     offerPause();

@@ -1,9 +1,10 @@
 package dev.ordo.sql.executor;
 
+import dev.ordo.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.ordo.sql.error.SqlException;
+
 /**
  * A run of an operator without side effects, outside the read set, that only tells whether it fits a budget. It pauses between
  * two rows of its outermost scan, and continues when the budget has grown.

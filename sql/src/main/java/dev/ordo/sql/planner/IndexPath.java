@@ -1,6 +1,5 @@
 package dev.ordo.sql.planner;
 
-import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.KeyCodec;
@@ -17,6 +16,7 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.executor.TableScan;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -188,7 +188,8 @@ final class IndexPath {
                     && isKey(call.getOperand(0), keyIndex)) {
                 matchPattern(call.getOperand(1), keyIndex);
                 narrowingFilters.add(filter);
-            } else if (!matchTimeBound(filter, keyIndex)) { hasBound |=
+            } else if (!matchTimeBound(filter, keyIndex)) {
+                hasBound |=
                         Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL) && isKey(filter.getOperand(0), keyIndex);
             }
         }
@@ -214,17 +215,25 @@ final class IndexPath {
     /** Bounds a date or timestamp key that filter casts to a wider type, as {@code expires_at < now()} does. */
     private boolean matchTimeBound(Scalar filter, int keyIndex) {
         SqlType keyType = keys.get(keyIndex).type();
-        Comparison comparison = binder.hasAdaptivePlans() && (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
-                ? Comparison.find(filter, operand -> operand instanceof Construct cast
-                        && (cast.getName().equals("::" + Types.TIMESTAMPTZ) || cast.getName().equals("::" + Types.TIMESTAMP))
-                        && isKey(cast.getOperand(0), keyIndex))
-                : null;
+        Comparison comparison =
+                binder.hasAdaptivePlans() && (keyType.kind() == TypeKind.DATE || keyType.kind() == TypeKind.TIMESTAMP)
+                        ? Comparison.find(
+                                filter,
+                                operand -> operand instanceof Construct cast
+                                        && (cast.getName().equals("::" + Types.TIMESTAMPTZ)
+                                                || cast.getName().equals("::" + Types.TIMESTAMP))
+                                        && isKey(cast.getOperand(0), keyIndex))
+                        : null;
         if (comparison == null || !isKnownAtOpen(comparison.value())) {
             return false;
         }
         for (String operator : List.of(">", "<")) {
-            if (comparison.operator().startsWith(operator) || comparison.operator().equals("=")) {
-                setBound(operator, List.of(Construct.createTimeBound(comparison.value(), keyType, operator.equals("<"))), true);
+            if (comparison.operator().startsWith(operator)
+                    || comparison.operator().equals("=")) {
+                setBound(
+                        operator,
+                        List.of(Construct.createTimeBound(comparison.value(), keyType, operator.equals("<"))),
+                        true);
             }
         }
         narrowingFilters.add(filter);
@@ -379,9 +388,14 @@ final class IndexPath {
             return new TableScan.Output(
                     null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
         }
-        BitSet lateSlots = isPoint || residual.isEmpty() ? new BitSet() : Source.subtract(neededSlots, Source.collectSlots(request.filters()));
-        return new TableScan.Output(layout.createDecoder(source.firstSlot, Source.subtract(neededSlots, lateSlots)::get), null,
-         lateSlots.isEmpty() ? null : layout.createDecoder(source.firstSlot, lateSlots::get), needsKey ? source.getKeySlot() : -1);
+        BitSet lateSlots = isPoint || residual.isEmpty()
+                ? new BitSet()
+                : Source.subtract(neededSlots, Source.collectSlots(request.filters()));
+        return new TableScan.Output(
+                layout.createDecoder(source.firstSlot, Source.subtract(neededSlots, lateSlots)::get),
+                null,
+                lateSlots.isEmpty() ? null : layout.createDecoder(source.firstSlot, lateSlots::get),
+                needsKey ? source.getKeySlot() : -1);
     }
 
     /** Returns the text of EXPLAIN, without a reference to the binder. */

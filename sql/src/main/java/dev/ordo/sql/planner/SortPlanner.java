@@ -145,12 +145,19 @@ final class SortPlanner {
         if (!canBeNarrower) {
             return byIndex;
         }
-        List<Operator> candidates = unordered.operator() instanceof Adaptive adaptive ? adaptive.getInputs() : List.of(unordered.operator());
+        List<Operator> candidates = unordered.operator() instanceof Adaptive adaptive
+                ? adaptive.getInputs()
+                : List.of(unordered.operator());
         return byIndex.withAlternatives(
                 candidates.stream()
                         .map(candidate -> candidate instanceof TableScan scan
-                                ? new Adaptive.Alternative(addSort(unordered.withOperator(scan), 0).operator(), scan.withEntriesOnly(), 1)
-                                : new Adaptive.Alternative(addSort(unordered.withOperator(candidate), 0).operator(), candidate, 1.0 / candidates.size()))
+                                ? new Adaptive.Alternative(
+                                        addSort(unordered.withOperator(scan), 0).operator(), scan.withEntriesOnly(), 1)
+                                : new Adaptive.Alternative(
+                                        addSort(unordered.withOperator(candidate), 0)
+                                                .operator(),
+                                        candidate,
+                                        1.0 / candidates.size()))
                         .toList(),
                 slots);
     }
