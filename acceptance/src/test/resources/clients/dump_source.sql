@@ -37,6 +37,26 @@ GROUP BY c.email;
 CREATE FUNCTION rail.count_bookings(customer int) RETURNS bigint LANGUAGE sql STABLE
 AS 'SELECT count(*) FROM rail.bookings WHERE customer_id = customer';
 
+CREATE TABLE rail.seats (
+    passenger text PRIMARY KEY,
+    number    int UNIQUE DEFERRABLE INITIALLY DEFERRED
+);
+CREATE TABLE rail.changes (id serial PRIMARY KEY, description text);
+
+CREATE FUNCTION rail.record_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO rail.changes (description) VALUES (concat_ws(' ', TG_ARGV[0], OLD, NEW));
+    RETURN NULL;
+END $$;
+CREATE TRIGGER taken AFTER INSERT ON rail.seats FOR EACH ROW EXECUTE FUNCTION rail.record_change('taken');
+CREATE TRIGGER moved AFTER UPDATE OF number ON rail.seats
+FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.* AND NEW.number > 0) EXECUTE FUNCTION rail.record_change('moved');
+CREATE TRIGGER unused AFTER UPDATE ON rail.seats EXECUTE FUNCTION rail.record_change();
+ALTER TABLE rail.seats DISABLE TRIGGER unused;
+COMMENT ON TRIGGER unused ON rail.seats IS 'Disabled';
+
+INSERT INTO rail.seats VALUES ('Ada', 1), ('Grace', 2);
+
 INSERT INTO rail.customers (email, referrer_id, profile, tags, photo)
 SELECT 'customer' || n || '@example.com', nullif(n / 2, 0), jsonb_build_object('n', n), ARRAY['a b', NULL], '\x00ff'
 FROM generate_series(1, 100) n;

@@ -77,6 +77,11 @@ final class CopyLoad {
     private long committedRowCount;
     private long committedLineNumber;
 
+    /** The rows that triggers have skipped, in the committed parts and in the current one. */
+    private long skippedRowCount;
+
+    private long committedSkippedRowCount;
+
     CopyLoad(Copy copy, SessionContext context, TransactionBlock block, boolean isAloneInTransaction, ReadMode mode) {
         this.copy = copy;
         this.context = context;
@@ -103,7 +108,7 @@ final class CopyLoad {
     }
 
     long getRowCount() {
-        return rowCount;
+        return rowCount - skippedRowCount;
     }
 
     /** Collects data. Returns whether there is enough for {@link #run}. */
@@ -163,6 +168,7 @@ final class CopyLoad {
             throw new SqlException(SqlState.OBJECT_IN_USE, "the table's columns changed during COPY");
         }
         inserter = opened;
+        skippedRowCount = committedSkippedRowCount;
         return transaction.runOperation(
                 (_, _) -> {
                     ByteReader in = new ByteReader(partRows.toByteArray());
@@ -172,7 +178,7 @@ final class CopyLoad {
                                 row,
                                 column -> ValueCodec.decode(
                                         in, columns.get(column).type()));
-                        opened.insertRow(row);
+                        skippedRowCount += opened.insertRow(row) ? 0 : 1;
                     }
                     return opened;
                 },
@@ -223,7 +229,7 @@ final class CopyLoad {
 
     private boolean tryBeginStaging(
             RowInserter partInserter, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
-        if (partInserter.hasSideEffects() || context.engine.getClusterVersion() < StagedLoads.MIN_CLUSTER_VERSION) {
+        if (!partInserter.canBeStaged() || context.engine.getClusterVersion() < StagedLoads.MIN_CLUSTER_VERSION) {
             return false;
         }
         stagedLoadOid = context.engine
@@ -235,7 +241,7 @@ final class CopyLoad {
 
     private void insertRow(RowInserter partInserter, @Nullable Object[] row) {
         try {
-            partInserter.insertRow(row);
+            skippedRowCount += partInserter.insertRow(row) ? 0 : 1;
         } catch (SqlException e) {
             throw decoder.addLineContext(e);
         }
@@ -279,6 +285,7 @@ final class CopyLoad {
             block.releaseOutput();
         }
         committedRowCount = rowCount;
+        committedSkippedRowCount = skippedRowCount;
         committedLineNumber = lastLineNumber;
         partAttemptCount = 0;
         partRows.truncate(0);
@@ -294,7 +301,7 @@ final class CopyLoad {
                 && error.state() == SqlState.PROGRAM_LIMIT_EXCEEDED
                 && error.hint() == null) {
             error.withHint(
-                    "As a transaction of its own, COPY loads any size into an empty table without foreign keys or publications. After"
+                    "As a transaction of its own, COPY loads any size into an empty table without foreign keys, triggers or publications. After"
                             + " SET ordo.atomic_copy = off, it loads any size into any table, in parts that remain after an error.");
         }
     }

@@ -14,6 +14,12 @@ public final class CapturedValues {
 
     public static final long SETTING = -6;
 
+    /** The {@link CapturedModes} with which the statement began. */
+    public static final long INITIAL_CONSTRAINT_MODES = -7;
+
+    /** The {@link CapturedModes} with which it ended. */
+    public static final long FINAL_CONSTRAINT_MODES = -8;
+
     private CapturedValues() {}
 
     public static long describeLock(long lockId, boolean isShared, boolean waits) {

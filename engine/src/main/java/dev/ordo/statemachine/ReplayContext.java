@@ -64,6 +64,17 @@ final class ReplayContext implements ExecutionContext {
         this.capturedValues = capturedValues;
         nextIndexByTag = null;
         effects = SessionEffects.NONE;
+        deferredConstraints.restoreModes(
+                CapturedModes.decodeModes(capturedValues, CapturedValues.INITIAL_CONSTRAINT_MODES));
+    }
+
+    /** Aborts unless the statement leaves the modes of SET CONSTRAINTS with which the later ones were executed. */
+    void checkConstraintModes() {
+        if (!deferredConstraints
+                .getModes()
+                .equals(CapturedModes.decodeModes(capturedValues, CapturedValues.FINAL_CONSTRAINT_MODES))) {
+            throw new Abort("replay would defer other constraints than the first execution did");
+        }
     }
 
     /** Allows rowCount more rows. */

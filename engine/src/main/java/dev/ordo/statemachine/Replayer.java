@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -238,7 +239,25 @@ public final class Replayer {
             if (context.hasDeferredChecks()) {
                 sqlEngine.checkDeferredConstraints(transaction, context, true);
             }
+            checkKeptWrites(results);
             return new Outcome.Replayed(Objects.requireNonNull(firstConflictKey), Arrays.asList(results));
+        }
+
+        /** A step that was not executed again may have a duplicate in a deferrable key that a later one no longer removes. */
+        private void checkKeptWrites(@Nullable BufferedResult[] results) {
+            if (context.getClusterVersion() < CapturedModes.MIN_CLUSTER_VERSION) {
+                return;
+            }
+            BiConsumer<byte[], byte[]> checker = null;
+            for (int index = 0; index < results.length; index++) {
+                for (Write write :
+                        results[index] == null ? commit.steps().get(index).writes() : List.<Write>of()) {
+                    if (write.value() != null) {
+                        checker = checker != null ? checker : sqlEngine.openDeferrableKeyChecker(transaction, context);
+                        checker.accept(write.key(), write.value());
+                    }
+                }
+            }
         }
 
         private void addRewrittenKeys(List<Write> writes) {
@@ -291,6 +310,7 @@ public final class Replayer {
                 result = new BufferedResult(rows, source.getRowCount(), source.getCommandTag(), context.getEffects());
             }
             transaction.closeCursors(0);
+            context.checkConstraintModes();
             byte[] expectedDigest = invocation.resultDigest();
             if (expectedDigest != null && hasNullOfVoid(statement, result)) {
                 context.denyReplayBefore(SUBSET_CLUSTER_VERSION, "the received result of a void SQL function");

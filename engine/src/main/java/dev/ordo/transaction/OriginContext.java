@@ -18,6 +18,7 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.statemachine.AdvisoryLockTable;
 import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.CapturedModes;
 import dev.ordo.statemachine.CapturedSettings;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.CommitGuards;
@@ -114,11 +115,7 @@ final class OriginContext implements ExecutionContext {
     void beginStatement(KeyValueTransaction statementTransaction, ReadMode mode) {
         transaction = statementTransaction;
         isNonBlocking = mode == ReadMode.NON_BLOCKING;
-        // Replay checks constraints in their initial modes.
-
-        replayObstacle = deferredConstraints != null && deferredConstraints.hasChangedModes()
-                ? "it follows SET CONSTRAINTS"
-                : null;
+        replayObstacle = null;
         deniedConstruct = null;
         hasSideEffects = false;
         capturedSettingNames = Set.of();
@@ -152,6 +149,12 @@ final class OriginContext implements ExecutionContext {
 
     /** Sends the notices of a statement that has completed or failed. */
     void endStatement() {
+        if (deferredConstraints != null
+                && deferredConstraints.hasForcedChecks()
+                && transaction instanceof RecordingTransaction recording) {
+            // Replay could not repeat, at this point, the checks that earlier statements have deferred.
+            recording.disableReplay("the transaction has run SET CONSTRAINTS ... IMMEDIATE");
+        }
         if (staleWarning != null) {
             client.sendStaleWarning(staleWarning);
             staleWarning = null;
@@ -181,6 +184,10 @@ final class OriginContext implements ExecutionContext {
     @Nullable
     CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         unusedSequenceValues = null;
+        if (deferredConstraints != null) {
+            captureModes(CapturedValues.INITIAL_CONSTRAINT_MODES, modesBeforeStatement);
+            captureModes(CapturedValues.FINAL_CONSTRAINT_MODES, deferredConstraints.getModes());
+        }
         long omittedRowCount = transaction instanceof RecordingTransaction recording
                         && recording.getRejectedRowCount() > RangeValidation.MAX_SCANNED_ROW_COUNT
                 ? recording.getRejectedRowCount()
@@ -217,6 +224,16 @@ final class OriginContext implements ExecutionContext {
                 result,
                 escrowRecorder,
                 noticeByteCount > 0);
+    }
+
+    private void captureModes(long tag, DeferredConstraints.Modes modes) {
+        if (modes.equals(DeferredConstraints.Modes.INITIAL)) {
+            return;
+        }
+        if (getClusterVersion() < CapturedModes.MIN_CLUSTER_VERSION) {
+            replayObstacle = "it follows SET CONSTRAINTS";
+        }
+        CapturedModes.encodeModes(modes).forEach(value -> capture(tag, value));
     }
 
     /** Returns whether the current statement has had no effect outside the transaction. */

@@ -112,7 +112,8 @@ final class Reexecution {
             if (statement == null
                     || step.hasUnrecordedReads()
                     || statement.hasNotices()
-                    || statement.hasValue(tag -> tag == CapturedValues.SETTING)
+                    || statement.hasValue(
+                            tag -> tag == CapturedValues.SETTING || tag == CapturedValues.FINAL_CONSTRAINT_MODES)
                     || !statement.hasSettingsOf(context)) {
                 return null;
             }

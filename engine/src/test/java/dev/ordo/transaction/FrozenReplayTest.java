@@ -98,7 +98,7 @@ class FrozenReplayTest {
     void keepsTheAllowList() throws IOException {
         assertThat(Resources.asByteSource(Resources.getResource("dev/ordo/sql/replay/replayable-functions.txt"))
                         .hash(Hashing.crc32c()))
-                .hasToString("269d8635");
+                .hasToString("6530eefa");
     }
 
     @Test

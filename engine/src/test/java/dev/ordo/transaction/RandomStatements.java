@@ -16,6 +16,9 @@ final class RandomStatements {
             CREATE FUNCTION get_step() RETURNS int LANGUAGE sql AS 'SELECT 1'
             CREATE FUNCTION get_value(int) RETURNS int LANGUAGE sql AS 'SELECT value FROM parents WHERE id = $1'
             CREATE PROCEDURE expire_carts(bound int) LANGUAGE sql AS 'UPDATE carts SET is_expired = true WHERE price > bound'
+            CREATE TABLE seats (id int PRIMARY KEY, number int UNIQUE INITIALLY DEFERRED)
+            CREATE FUNCTION cap_amount() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.amount := least(NEW.amount, get_value(0)); RETURN NEW; END'
+            CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE parents SET value = (value + 1) % 10 WHERE id = 2; RETURN NULL; END'
             INSERT INTO parents SELECT i, i FROM generate_series(0, 7) i
             INSERT INTO items SELECT i, i, i % 8, i % 10 FROM generate_series(0, 29) i
             INSERT INTO carts SELECT 2 * i, 0, false FROM generate_series(0, 5200) i
@@ -52,6 +55,8 @@ final class RandomStatements {
             INSERT INTO notes VALUES (#5, #40) ON CONFLICT (id) DO UPDATE SET item_id = excluded.item_id
             DELETE FROM notes WHERE id = #5
             INSERT INTO scratch VALUES (#10)
+            INSERT INTO seats VALUES (#5, #6) ON CONFLICT (id) DO UPDATE SET number = excluded.number
+            UPDATE seats SET number = (number + get_value(#3)) % 6 WHERE id < #5
             DO $$ BEGIN INSERT INTO items VALUES (#40, #60, #10, 1); EXCEPTION WHEN OTHERS THEN UPDATE parents SET value = #10 WHERE id = 1; END $$
             UPDATE carts SET price = #10, is_expired = #2 = 0 WHERE id = #30
             INSERT INTO carts VALUES (#30, #10, #2 = 0) ON CONFLICT (id) DO UPDATE SET price = excluded.price
@@ -80,6 +85,7 @@ final class RandomStatements {
             CREATE UNIQUE INDEX index_#3 ON items (code)
             CREATE UNIQUE INDEX index_#3 ON items ((code % 100)) WHERE amount > 0
             ALTER TABLE items ADD CONSTRAINT constraint_#3 UNIQUE (code)
+            ALTER TABLE items ADD CONSTRAINT constraint_#3 UNIQUE (code) DEFERRABLE
             ALTER TABLE items ADD CONSTRAINT constraint_#3 CHECK (amount >= 0)
             ALTER TABLE items ADD CONSTRAINT constraint_#3 FOREIGN KEY (parent_id) REFERENCES parents
             ALTER TABLE items ADD CONSTRAINT constraint_#3 FOREIGN KEY (parent_id) REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE
@@ -105,6 +111,10 @@ final class RandomStatements {
             CREATE TABLE IF NOT EXISTS scratch (id int PRIMARY KEY)
             DROP TABLE IF EXISTS scratch
             TRUNCATE notes
+            CREATE OR REPLACE TRIGGER trigger_#2 BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION cap_amount()
+            CREATE OR REPLACE TRIGGER trigger_#2 AFTER UPDATE OR DELETE ON items FOR EACH ROW WHEN (OLD.amount > #5) EXECUTE FUNCTION count_call()
+            CREATE OR REPLACE TRIGGER trigger_#2 AFTER INSERT OR DELETE ON items EXECUTE FUNCTION count_call()
+            DROP TRIGGER IF EXISTS trigger_#2 ON items
             """);
 
     private static final Pattern PLACEHOLDER = Pattern.compile("#(\\d+)");

@@ -111,4 +111,36 @@ class LargeCopyTest extends ServerFixture {
         assertThat(Integer.parseInt(rowCount)).isBetween(32, ROW_COUNT);
         assertThat(detail).isEqualTo("The first %1$s rows, through the row at line %1$s, are committed.", rowCount);
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, ROW_COUNT})
+    void deferredKeyFindsADuplicateInAnyPart(int duplicateIndex) throws IOException {
+        client.queryRows("ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD UNIQUE (id) INITIALLY DEFERRED");
+        client.add('Q', "COPY notes (id, body) FROM STDIN").readUntil("G");
+        for (int index = 0; index <= ROW_COUNT; index++) {
+            client.copyData((index == duplicateIndex ? 1 : index) + "\t" + BODY + "\n")
+                    .send();
+        }
+
+        assertThat(completeCopy("")).contains("E:23505");
+        assertThat(client.queryRows(COUNT_ROWS)).containsExactly("0");
+    }
+
+    @Test
+    void triggersFireForEachRowAndOnceForTheStatement() throws IOException {
+        client.queryRows("""
+        CREATE TABLE calls (kind text);
+        CREATE FUNCTION log_call() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO calls VALUES (TG_WHEN || ' ' || TG_LEVEL);
+          RETURN CASE WHEN NEW.id > 2 THEN NEW END; END $$;
+        CREATE TRIGGER a BEFORE INSERT ON notes EXECUTE FUNCTION log_call();
+        CREATE TRIGGER b BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION log_call();
+        CREATE TRIGGER c AFTER INSERT ON notes FOR EACH ROW WHEN (NEW.id < 9) EXECUTE FUNCTION log_call();
+        CREATE TRIGGER d AFTER INSERT ON notes EXECUTE FUNCTION log_call()""");
+        sendRows();
+
+        assertThat(completeCopy("")).containsExactly("C:COPY 42", "Z:I");
+        assertThat(client.queryRows("SELECT kind, count(*) FROM calls GROUP BY kind ORDER BY kind"))
+                .containsExactly("AFTER ROW|6", "AFTER STATEMENT|1", "BEFORE ROW|44", "BEFORE STATEMENT|1");
+    }
 }

@@ -1,5 +1,7 @@
 package dev.ordo.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.ByteSource;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.sql.PreparedSql;
@@ -137,6 +139,13 @@ public final class BulkImport {
             throw describeDuplicate(e.getKey());
         }
         StoreDirectories.deleteRecursively(workDirectory);
+        StoreFiles.readStore(storeDirectory, state -> {
+            sqlEngine.checkDeferrableKeys(
+                    requireNonNull(copy.table()),
+                    new BufferedTransaction(state, ReadMode.BLOCKING),
+                    ImportContext.createWithoutRows(timestamp));
+            return true;
+        });
     }
 
     private SqlException describeDuplicate(byte[] key) {

@@ -88,7 +88,7 @@ final class TableImport {
         BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         ImportContext context = ImportContext.createWithoutRows(timestamp);
         List<ResultColumn> columns = sqlEngine
-                .openInserter(tableName, copy.columns(), transaction, context)
+                .openImportInserter(tableName, copy.columns(), transaction, context)
                 .getColumns();
         this.table =
                 (Table) new CatalogStore(List.of()).load(transaction).getRelation(tableName, ImportContext.SEARCH_PATH);
@@ -191,7 +191,7 @@ final class TableImport {
     private void insertBatch(List<ParsedRow> batch, ImportContext context) {
         BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         try {
-            RowInserter inserter = sqlEngine.openInserter(tableName, copy.columns(), transaction, context);
+            RowInserter inserter = sqlEngine.openImportInserter(tableName, copy.columns(), transaction, context);
             for (ParsedRow row : batch) {
                 try {
                     inserter.insertRow(row.values());

@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bad input of an import. {@link AdministrationTest} restores a good one. */
 class BulkImportTest {
@@ -33,10 +35,11 @@ class BulkImportTest {
         assertThat(violation.context()).contains("line 3");
     }
 
-    @Test
-    void findsADuplicateKeyInAnotherBatch() {
+    @ParameterizedTest
+    @ValueSource(strings = {SCHEMA, "CREATE TABLE trips (id integer UNIQUE DEFERRABLE, seat_count integer)"})
+    void findsADuplicateKeyInAnotherBatch(String schema) {
         String rows = IntStream.range(0, 600_000).mapToObj(id -> id + "\t1\n").collect(Collectors.joining());
-        SqlException violation = failImport(SCHEMA, "trips", rows + "7\t1\n");
+        SqlException violation = failImport(schema, "trips", rows + "7\t1\n");
         assertThat(violation.code()).isEqualTo("23505");
         assertThat(violation.detail()).contains("(id)=(7)");
     }

@@ -1,5 +1,6 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
@@ -28,7 +29,9 @@ public interface DdlSupport {
         /** Columns. */
         CHECK,
         /** Columns and immutable functions: an index key or predicate, or a generated column. */
-        IMMUTABLE
+        IMMUTABLE,
+        /** The records OLD and NEW. Such an expression can be bound, but not evaluated on a row. */
+        TRIGGER_CONDITION
     }
 
     /** A bound expression on the rows of one table. */
@@ -124,4 +127,7 @@ public interface DdlSupport {
 
     /** Deletes all rows or index entries stored under storageId. */
     void deleteStorage(int storageId);
+
+    /** Fires the TRUNCATE triggers of table, and returns whether they have changed the catalog. */
+    boolean fireTruncateTriggers(Table table, TriggerTiming timing);
 }

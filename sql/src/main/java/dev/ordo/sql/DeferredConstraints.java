@@ -1,16 +1,20 @@
 package dev.ordo.sql;
 
+import dev.ordo.sql.ast.TableConstraint.Deferrability;
+import dev.ordo.sql.catalog.TableMember;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The foreign key checks that one transaction has deferred to its commit, and its SET CONSTRAINTS modes. A check
- * compares the final state of both tables, so one left over from a rolled-back statement is harmless.
+ * The checks of keys that one transaction has deferred to its commit, and its SET CONSTRAINTS modes. A check
+ * examines the final state of the tables, so one left over from a rolled-back statement is harmless.
  */
 public final class DeferredConstraints {
     /** If any row has the values in the columns of the foreign key, a referenced row must exist. */
@@ -18,21 +22,32 @@ public final class DeferredConstraints {
             int tableOid, int foreignKeyOid, @Nullable Object[] values) {}
 
     /** The immutable effect of SET CONSTRAINTS so far. A mode is true if it is DEFERRED. */
-    public record Modes(@Nullable Boolean modeOfAll, Map<String, Boolean> modeByName) {
+    public record Modes(@Nullable Boolean modeOfAll, Map<Integer, Boolean> modeByOid) {
         public static final Modes INITIAL = new Modes(null, Map.of());
     }
 
     private record CheckKey(int foreignKeyOid, ByteBuffer encodedValues) {}
 
     private final Map<CheckKey, Check> checks = new LinkedHashMap<>();
+    private final Set<ByteBuffer> keyChecks = new LinkedHashSet<>();
     private Modes modes = Modes.INITIAL;
+    private boolean hasForcedChecks;
 
     /** Returns whether no check is pending. */
     public boolean isEmpty() {
-        return checks.isEmpty();
+        return checks.isEmpty() && keyChecks.isEmpty();
     }
 
-    /** Returns the pending checks, oldest first. */
+    /** Returns the prefixes in the indexes of deferrable keys that may have several entries, oldest first. */
+    public List<byte[]> getKeyChecks() {
+        return keyChecks.stream().map(ByteBuffer::array).toList();
+    }
+
+    public void addKeyCheck(byte[] prefix) {
+        keyChecks.add(ByteBuffer.wrap(prefix));
+    }
+
+    /** Returns the pending checks of foreign keys, oldest first. */
     public List<Check> getChecks() {
         return new ArrayList<>(checks.values());
     }
@@ -42,15 +57,16 @@ public final class DeferredConstraints {
         checks.putIfAbsent(new CheckKey(check.foreignKeyOid(), ByteBuffer.wrap(encodedValues)), check);
     }
 
-    /** Implements SET CONSTRAINTS for constraintNames, or for all constraints if the list is empty. */
-    public void setMode(List<String> constraintNames, boolean isDeferred) {
-        if (constraintNames.isEmpty()) {
+    /** Implements SET CONSTRAINTS for constraintOids, or for all constraints if the list is empty. */
+    public void setMode(List<Integer> constraintOids, boolean isDeferred) {
+        hasForcedChecks |= !isDeferred;
+        if (constraintOids.isEmpty()) {
             modes = new Modes(isDeferred, Map.of());
             return;
         }
-        Map<String, Boolean> modeByName = new HashMap<>(modes.modeByName);
-        constraintNames.forEach(name -> modeByName.put(name, isDeferred));
-        modes = new Modes(modes.modeOfAll, Map.copyOf(modeByName));
+        Map<Integer, Boolean> modeByOid = new HashMap<>(modes.modeByOid);
+        constraintOids.forEach(oid -> modeByOid.put(oid, isDeferred));
+        modes = new Modes(modes.modeOfAll, Map.copyOf(modeByOid));
     }
 
     public Modes getModes() {
@@ -62,14 +78,18 @@ public final class DeferredConstraints {
         modes = savedModes;
     }
 
-    /** Returns whether the deferrable constraint called constraintName is deferred now. */
-    public boolean isDeferred(String constraintName, boolean isInitiallyDeferred) {
-        return modes.modeByName.getOrDefault(
-                constraintName, modes.modeOfAll != null ? modes.modeOfAll : isInitiallyDeferred);
+    /** Returns whether constraint is deferred now. */
+    public boolean isDeferred(TableMember constraint) {
+        return constraint.isDeferrable()
+                && modes.modeByOid.getOrDefault(
+                        constraint.oid(),
+                        modes.modeOfAll != null
+                                ? modes.modeOfAll
+                                : constraint.deferrability() == Deferrability.INITIALLY_DEFERRED);
     }
 
-    /** Returns whether the transaction has run SET CONSTRAINTS. */
-    public boolean hasChangedModes() {
-        return !modes.equals(Modes.INITIAL);
+    /** Returns whether the transaction has run SET CONSTRAINTS ... IMMEDIATE, even if that was rolled back. */
+    public boolean hasForcedChecks() {
+        return hasForcedChecks;
     }
 }

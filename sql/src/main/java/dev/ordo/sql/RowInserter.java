@@ -3,19 +3,19 @@ package dev.ordo.sql;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Inserts rows into one table within one transaction, as COPY FROM does: with defaults, constraints and indexes. */
+/** Inserts rows into one table within one transaction, as COPY FROM does: with defaults, constraints, indexes and triggers. */
 public interface RowInserter {
     /** Returns the columns that {@link #insertRow} takes. */
     List<ResultColumn> getColumns();
 
     int getTableOid();
 
-    /** Returns whether a column's default calls a function that may write to other tables. */
-    boolean hasSideEffects();
+    /** Returns false if a default or a trigger may write to other tables, or a check of the rows is pending. */
+    boolean canBeStaged();
 
-    /** Inserts a row. The inserter applies the columns' type modifiers, and does not keep values. */
-    void insertRow(@Nullable Object[] values);
+    /** Inserts a row, unless a trigger skips it, and returns whether it has. The inserter applies the columns' type modifiers, and does not keep values. */
+    boolean insertRow(@Nullable Object[] values);
 
-    /** Checks the foreign keys of the rows inserted since the last call. */
+    /** Ends the statement: checks the keys that are not deferred, and fires the AFTER triggers. */
     void finish();
 }

@@ -32,7 +32,9 @@ class ScriptedComparisonTest {
                 "planner_edges",
                 "definitions",
                 "query_forms",
-                "regular_expressions"
+                "regular_expressions",
+                "triggers",
+                "deferrable_keys"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

@@ -2,7 +2,6 @@ package dev.ordo.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Sequence;
@@ -107,9 +106,7 @@ public final class TestDatabase implements ExecutionContext {
                 transaction.rollbackToSavepoint(0);
             }
             case SessionStatement.SetConstraints set -> {
-                deferredConstraints.setMode(
-                        set.names().stream().map(QualifiedName::name).toList(), set.isDeferred());
-                engine.checkDeferredConstraints(transaction, this, false);
+                engine.setConstraintMode(set, transaction, this);
             }
             case SessionStatement.SetVariable set
             when set.name().equals("role") -> roleName = set.values().getFirst();

@@ -20,7 +20,10 @@ class PgDumpTest extends SingleSiteFixture {
             "INSERT INTO rail.bookings (customer_id, price) VALUES (1, 10) RETURNING id, travel_class, state, tax",
             "INSERT INTO rail.customers (email) VALUES ('new@example.com')",
             "INSERT INTO rail.bookings (customer_id) VALUES (999)",
-            "UPDATE rail.bookings SET state = 'lost'");
+            "UPDATE rail.bookings SET state = 'lost'",
+            "BEGIN; UPDATE rail.seats SET number = 1; COMMIT",
+            "UPDATE rail.seats SET number = 3 - number",
+            "SELECT description FROM rail.changes ORDER BY id");
 
     private static Program.Outcome runStatement(Program client, String statement) throws Exception {
         return client.attempt("psql", "-X", "-At", "-v", "VERBOSITY=sqlstate", "-c", statement);

@@ -50,8 +50,14 @@ public sealed interface AlterTableAction {
     /** RENAME CONSTRAINT. */
     record RenameConstraint(String name, String newName) implements AlterTableAction {}
 
-    /** DISABLE TRIGGER ALL, which in PostgreSQL also suspends foreign keys. */
-    record DisableTriggers() implements AlterTableAction {}
+    /**
+     * ENABLE TRIGGER or DISABLE TRIGGER.
+     *
+     * @param name null for ALL and USER
+     * @param includesForeignKeys true for ALL
+     */
+    record SetTriggersEnabled(@Nullable String name, boolean includesForeignKeys, boolean isEnabled)
+            implements AlterTableAction {}
 
     /** REPLICA IDENTITY FULL or DEFAULT. */
     record SetReplicaIdentity(boolean isFull) implements AlterTableAction {}

@@ -115,6 +115,38 @@ public sealed interface DdlStatement extends Statement {
     /** ALTER PUBLICATION with parameters; see {@link CreatePublication}. */
     record AlterPublicationParameters(String name, @Nullable String operations) implements DdlStatement {}
 
+    /**
+     * CREATE TRIGGER.
+     *
+     * @param columns those of UPDATE OF
+     */
+    record CreateTrigger(
+            String name,
+            boolean orReplace,
+            QualifiedName table,
+            TriggerTiming timing,
+            List<TriggerEvent> events,
+            List<String> columns,
+            boolean isForEachRow,
+            @Nullable SourceExpression condition,
+            QualifiedName function,
+            List<String> arguments)
+            implements DdlStatement {}
+
+    /** When a trigger fires. */
+    enum TriggerTiming {
+        BEFORE,
+        AFTER
+    }
+
+    /** What fires a trigger, in the order in which a definition lists it. */
+    enum TriggerEvent {
+        INSERT,
+        DELETE,
+        UPDATE,
+        TRUNCATE
+    }
+
     /** CREATE EXTENSION. */
     record CreateExtension(String name) implements DdlStatement {}
 

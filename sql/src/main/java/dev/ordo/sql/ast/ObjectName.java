@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A catalog object as DROP, ALTER, COMMENT and GRANT name it.
  *
- * @param name the object, or the table of a column or constraint
- * @param memberName the column or constraint
+ * @param name the object, or the table of a column, constraint or trigger
+ * @param memberName the column, constraint or trigger
  * @param argumentTypes a function's input types, if the statement lists them
  */
 public record ObjectName(
@@ -38,6 +38,7 @@ public record ObjectName(
         PUBLICATION,
         COLUMN,
         CONSTRAINT,
+        TRIGGER,
         DATABASE,
         EXTENSION
     }

@@ -14,7 +14,9 @@ public sealed interface TableConstraint {
             @Nullable String name,
             boolean isPrimary,
             List<String> columns,
-            @Nullable String indexName) implements TableConstraint {}
+            @Nullable String indexName,
+            Deferrability deferrability)
+            implements TableConstraint {}
 
     /** CHECK. */
     record Check(@Nullable String name, SourceExpression condition, boolean notValid) implements TableConstraint {}

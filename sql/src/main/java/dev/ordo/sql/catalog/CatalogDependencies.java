@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Narrows the conflict between a transaction and a concurrent schema change. A transaction that only uses the catalog to
  * run its statements depends on the definitions of its tables and sequences, and on one key for all shared objects:
- * roles, schemas, views, routines, enums and the resolution of names.
+ * roles, schemas, views, routines, enums, triggers and the resolution of names.
  */
 public final class CatalogDependencies {
     private CatalogDependencies() {}
@@ -50,7 +50,8 @@ public final class CatalogDependencies {
             CatalogObject newObject = after.findObject(oid);
             isShared |= isShared(oldObject)
                     || (!(newObject instanceof View) && isShared(newObject))
-                    || mayShadowName(newObject, before);
+                    || mayShadowName(newObject, before)
+                    || hasOtherTriggers(oldObject, newObject);
             if (newObject instanceof Table table) {
                 // A new foreign key restricts the deletions and updates of the table that it references.
                 table.foreignKeys().stream()
@@ -72,6 +73,12 @@ public final class CatalogDependencies {
                 || object instanceof Sequence
                 || object instanceof Comment
                 || object instanceof SchemaChange);
+    }
+
+    /** A statement trigger fires even if the statement reads and writes no key of its table. */
+    private static boolean hasOtherTriggers(@Nullable CatalogObject oldObject, @Nullable CatalogObject newObject) {
+        return oldObject instanceof Table oldTable
+                && !oldTable.triggers().equals(newObject instanceof Table table ? table.triggers() : List.of());
     }
 
     /** Returns whether object takes a name in its schema that another schema has too. */

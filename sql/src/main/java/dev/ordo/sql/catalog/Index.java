@@ -1,7 +1,9 @@
 package dev.ordo.sql.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An ordered index, which may also be a PRIMARY KEY or UNIQUE constraint of the same name.
  *
  * @param predicate the condition of a partial index
+ * @param deferral null unless it is a deferrable constraint, whose entries are stored like those of a non-unique index
  */
 public record Index(
         int oid,
@@ -19,7 +22,8 @@ public record Index(
         Kind kind,
         List<Key> keys,
         @Nullable SourceExpression predicate,
-        State state)
+        State state,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deferrability deferral)
         implements TableMember {
 
     /** What created the index. */
@@ -63,8 +67,14 @@ public record Index(
         };
     }
 
+    /** Returns whether no two rows have the same key, even within a transaction. That is false for a deferrable constraint. */
     public boolean isUnique() {
-        return kind != Kind.PLAIN;
+        return kind != Kind.PLAIN && deferral == null;
+    }
+
+    @Override
+    public Deferrability deferrability() {
+        return deferral == null ? Deferrability.NOT_DEFERRABLE : deferral;
     }
 
     public boolean isConstraint() {
@@ -97,22 +107,34 @@ public record Index(
 
     @Override
     public Index withName(String newName) {
-        return new Index(oid, newName, storageId, kind, keys, predicate, state);
+        return new Index(oid, newName, storageId, kind, keys, predicate, state, deferral);
     }
 
     public Index withKind(Kind newKind) {
-        return new Index(oid, name, storageId, newKind, keys, predicate, state);
+        return new Index(oid, name, storageId, newKind, keys, predicate, state, deferral);
     }
 
     public Index withStorage(int newStorageId) {
-        return new Index(oid, name, newStorageId, kind, keys, predicate, state);
+        return new Index(oid, name, newStorageId, kind, keys, predicate, state, deferral);
     }
 
     public Index withDefinition(List<Key> newKeys, @Nullable SourceExpression newPredicate) {
-        return new Index(oid, name, storageId, kind, newKeys, newPredicate, state);
+        return new Index(oid, name, storageId, kind, newKeys, newPredicate, state, deferral);
     }
 
     public Index withState(State newState) {
-        return new Index(oid, name, storageId, kind, keys, predicate, newState);
+        return new Index(oid, name, storageId, kind, keys, predicate, newState, deferral);
+    }
+
+    public Index withDeferrability(Deferrability deferrability) {
+        return new Index(
+                oid,
+                name,
+                storageId,
+                kind,
+                keys,
+                predicate,
+                state,
+                deferrability == Deferrability.NOT_DEFERRABLE ? null : deferrability);
     }
 }

@@ -27,7 +27,7 @@ final class ObjectIndex {
     /** A name among the objects of {@code kind}; an index name finds the table. Schemas and roles have schemaOid 0. */
     record NameKey(Class<?> kind, int schemaOid, String name) implements Key {}
 
-    /** Finds the table that has an index or constraint. */
+    /** Finds the table that has an index, constraint or trigger. */
     record MemberKey(int memberOid) implements Key {}
 
     /** Finds the objects of {@code kind} that refer to a column, or to a whole object if columnId is 0. */
@@ -60,6 +60,7 @@ final class ObjectIndex {
                 keys.add(new NameKey(Index.class, table.schemaOid(), index.name()));
                 keys.add(new MemberKey(index.oid()));
             }
+            table.triggers().forEach(trigger -> keys.add(new MemberKey(trigger.oid())));
             table.getConstraints().forEach(constraint -> keys.add(new MemberKey(constraint.oid())));
             table.foreignKeys().forEach(key -> keys.add(new ReferenceKey(Table.class, key.referencedTableOid(), 0)));
         }

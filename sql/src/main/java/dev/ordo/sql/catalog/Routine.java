@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ public record Routine(
             SqlType type,
             @Nullable SourceExpression defaultValue,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int relationOid) {}
+
+    public boolean isTriggerFunction() {
+        return returnType.isSameAs(Types.TRIGGER);
+    }
 
     /** Returns the parameters that a call supplies. */
     public List<Parameter> getInputParameters() {

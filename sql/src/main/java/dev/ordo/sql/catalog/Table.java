@@ -1,9 +1,12 @@
 package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ast.SourceExpression;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastColumnId the highest column id ever assigned
  * @param indexes all indexes, the clustered one included, in order of creation
  * @param hasFullIdentity whether it has REPLICA IDENTITY FULL
+ * @param triggers in order of their names, in which they fire
  */
 public record Table(
         ObjectHeader header,
@@ -26,7 +30,10 @@ public record Table(
         List<Index> indexes,
         List<CheckConstraint> checks,
         List<ForeignKey> foreignKeys,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFullIdentity)
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFullIdentity,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Trigger> triggers)
         implements Relation {
 
     /** Returns the index whose key is the key of the rows, or null if that is a hidden row id. */
@@ -56,11 +63,12 @@ public record Table(
 
     /** Returns the index by which the change stream identifies a row, or null if it uses all columns. */
     public @Nullable Index findIdentityIndex() {
-        return hasFullIdentity ? null : findPrimaryKey();
+        Index primaryKey = findPrimaryKey();
+        return hasFullIdentity || primaryKey == null || primaryKey.isDeferrable() ? null : primaryKey;
     }
 
     public Table withFullIdentity(boolean isFull) {
-        return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, isFull);
+        return new Table(header, storageId, lastColumnId, columns, indexes, checks, foreignKeys, isFull, triggers);
     }
 
     /** Returns the constraints: primary key and unique indexes, checks, then foreign keys. */
@@ -115,7 +123,7 @@ public record Table(
         return withColumns(replaceOrAppend(columns, column, Column::id));
     }
 
-    /** Returns a copy in which {@code mapper} has replaced every stored expression. */
+    /** Returns a copy in which {@code mapper} has replaced every stored expression but the conditions of triggers. */
     public Table mapExpressions(UnaryOperator<SourceExpression> mapper) {
         return withColumns(columns.stream()
                         .map(column -> column.withDefault(mapNullable(column.defaultValue(), mapper), column.identity())
@@ -166,18 +174,37 @@ public record Table(
 
     @Override
     public Table withHeader(ObjectHeader newHeader) {
-        return new Table(newHeader, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity);
+        return new Table(
+                newHeader, storageId, lastColumnId, columns, indexes, checks, foreignKeys, hasFullIdentity, triggers);
     }
 
     public Table withStorage(int newStorageId, List<Index> newIndexes) {
-        return new Table(header, newStorageId, lastColumnId, columns, newIndexes, checks, foreignKeys, hasFullIdentity);
+        return new Table(
+                header,
+                newStorageId,
+                lastColumnId,
+                columns,
+                newIndexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers);
     }
 
     public Table withColumns(List<Column> newColumns) {
         int newLastColumnId = newColumns.isEmpty()
                 ? lastColumnId
                 : Math.max(lastColumnId, newColumns.getLast().id());
-        return new Table(header, storageId, newLastColumnId, newColumns, indexes, checks, foreignKeys, hasFullIdentity);
+        return new Table(
+                header,
+                storageId,
+                newLastColumnId,
+                newColumns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                triggers);
     }
 
     public Table withIndexes(List<Index> newIndexes) {
@@ -185,10 +212,48 @@ public record Table(
     }
 
     public Table withChecks(List<CheckConstraint> newChecks) {
-        return new Table(header, storageId, lastColumnId, columns, indexes, newChecks, foreignKeys, hasFullIdentity);
+        return new Table(
+                header, storageId, lastColumnId, columns, indexes, newChecks, foreignKeys, hasFullIdentity, triggers);
     }
 
     public Table withForeignKeys(List<ForeignKey> newForeignKeys) {
-        return new Table(header, storageId, lastColumnId, columns, indexes, checks, newForeignKeys, hasFullIdentity);
+        return new Table(
+                header, storageId, lastColumnId, columns, indexes, checks, newForeignKeys, hasFullIdentity, triggers);
+    }
+
+    /** Returns the trigger called {@code triggerName}, or null. */
+    public @Nullable Trigger findTrigger(String triggerName) {
+        return triggers.stream()
+                .filter(trigger -> trigger.name().equals(triggerName))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns a copy that has {@code trigger}, in place of the one with the same oid if there is any. */
+    public Table withTrigger(Trigger trigger) {
+        return withTriggers(
+                replaceOrAppend(triggers, trigger, Trigger::oid).stream().sorted(Comparator.comparing(Trigger::name)));
+    }
+
+    public Table withoutTrigger(int triggerOid) {
+        return withTriggers(triggers.stream().filter(trigger -> trigger.oid() != triggerOid));
+    }
+
+    /** Returns a copy in which {@code mapper} has replaced the condition of every trigger. */
+    public Table mapTriggerConditions(UnaryOperator<SourceExpression> mapper) {
+        return withTriggers(triggers.stream().map(trigger -> trigger.mapCondition(mapper)));
+    }
+
+    private Table withTriggers(Stream<Trigger> newTriggers) {
+        return new Table(
+                header,
+                storageId,
+                lastColumnId,
+                columns,
+                indexes,
+                checks,
+                foreignKeys,
+                hasFullIdentity,
+                newTriggers.toList());
     }
 }

@@ -1,5 +1,7 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.ast.TableConstraint.Deferrability;
+
 /** An index or a constraint. It has an oid, but is stored as a part of its table. */
 public sealed interface TableMember permits Index, CheckConstraint, ForeignKey {
     int oid();
@@ -7,6 +9,14 @@ public sealed interface TableMember permits Index, CheckConstraint, ForeignKey {
     String name();
 
     TableMember withName(String newName);
+
+    default Deferrability deferrability() {
+        return Deferrability.NOT_DEFERRABLE;
+    }
+
+    default boolean isDeferrable() {
+        return deferrability() != Deferrability.NOT_DEFERRABLE;
+    }
 
     /** Returns whether the member also covers the rows that are older than it. */
     default boolean isComplete() {

@@ -214,7 +214,9 @@ final class ColumnCommands {
             throw new SqlException(SqlState.DUPLICATE_COLUMN, describeDuplicate(table, action.newName()));
         }
         context.editor.put(table.withColumn(column.withName(action.newName()))
-                .mapExpressions(expression -> DdlContext.renameColumn(expression, action.column(), action.newName())));
+                .mapExpressions(expression -> DdlContext.renameColumn(expression, action.column(), action.newName()))
+                .mapTriggerConditions(
+                        condition -> TriggerCommands.renameColumn(condition, action.column(), action.newName())));
         ViewColumnRenamer renamer =
                 new ViewColumnRenamer(context.getCatalog().getQualifiedName(table), action.column(), action.newName());
         for (View view : context.getCatalog().getObjects(View.class)) {

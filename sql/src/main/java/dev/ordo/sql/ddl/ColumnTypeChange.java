@@ -11,6 +11,7 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -96,6 +97,14 @@ final class ColumnTypeChange {
                 throw new SqlException(
                                 SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
                         .withDetail("view %s depends on column \"%s\"".formatted(view.name(), column.name()));
+            }
+        }
+        for (Trigger trigger : table.triggers()) {
+            if (trigger.usesColumn(column)) {
+                throw new SqlException(
+                                SqlState.FEATURE_NOT_SUPPORTED,
+                                "cannot alter type of a column used in a trigger definition")
+                        .withDetail("trigger %s depends on column \"%s\"".formatted(trigger.name(), column.name()));
             }
         }
         for (Column other : table.columns()) {

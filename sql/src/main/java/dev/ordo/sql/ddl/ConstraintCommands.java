@@ -26,6 +26,8 @@ final class ConstraintCommands {
     /** ADD PRIMARY KEY rewrites a table of up to this many rows in key order, and indexes a larger one. */
     static final int MAX_CLUSTERING_ROW_COUNT = 100_000;
 
+    private static final int DEFERRABLE_KEYS_CLUSTER_VERSION = 3;
+
     private final DdlContext context;
 
     ConstraintCommands(DdlContext context) {
@@ -71,6 +73,7 @@ final class ConstraintCommands {
                 new ColumnCommands(context).setNotNull(current, current.getColumn(columnId), true);
             }
             if (!index.isReadable()
+                    && !index.isDeferrable()
                     && !context.support.withUnrecordedReads().hasMoreRowsThan(table, MAX_CLUSTERING_ROW_COUNT)) {
                 cluster(context.getTable(table.oid()), index);
                 return;
@@ -189,7 +192,11 @@ final class ConstraintCommands {
                         table,
                         key.isPrimary() ? List.of() : key.columns(),
                         key.isPrimary() ? "pkey" : "key");
-        return indexes.defineIndex(table, name, kind, keys, null);
+        Index index = indexes.defineIndex(table, name, kind, keys, null).withDeferrability(key.deferrability());
+        if (index.isDeferrable()) {
+            context.requireClusterVersion(DEFERRABLE_KEYS_CLUSTER_VERSION, "deferrable keys");
+        }
+        return index;
     }
 
     private Index getIndexForConstraint(Table table, String indexName) {

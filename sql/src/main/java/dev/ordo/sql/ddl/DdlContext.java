@@ -153,6 +153,15 @@ final class DdlContext {
         sendNotice(message + ", skipping");
     }
 
+    /** Throws 55000 unless all sites can store {@code features}, a noun in the plural. */
+    void requireClusterVersion(int minVersion, String features) {
+        if (execution.getClusterVersion() < minVersion) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "%s need clusterVersion=%d; upgrade all sites".formatted(features, minVersion));
+        }
+    }
+
     void sendNotice(String message) {
         execution.sendNotice("NOTICE", new SqlException(SqlState.SUCCESSFUL_COMPLETION, message));
     }
@@ -165,19 +174,23 @@ final class DdlContext {
     /** Checks {@code expression}, and returns it as stored: objects with their schema, columns without their table. */
     SourceExpression prepareForStorage(
             @Nullable Table table, SourceExpression expression, ExpressionKind kind, @Nullable SqlType targetType) {
+        ExpressionKind lenientKind = kind == ExpressionKind.IMMUTABLE ? ExpressionKind.CHECK : kind;
         // The first binding reports errors at their positions in the statement.
-        bind(table, expression, kind == ExpressionKind.IMMUTABLE ? ExpressionKind.CHECK : kind, targetType);
+        bind(table, expression, lenientKind, targetType);
         String text = expression.expression() instanceof Expression.Row
                 ? expression.text()
                 : TextEditor.removeOuterParentheses(expression.text());
         TextEditor literalEditor = new TextEditor(text);
         normalizeLiterals(
                 literalEditor,
-                bind(table, Parser.parseExpression(text), ExpressionKind.CHECK, targetType)
+                bind(table, Parser.parseExpression(text), lenientKind, targetType)
                         .getDateTimeLiterals());
         SourceExpression bare = Parser.parseExpression(literalEditor.getText());
         bind(table, bare, kind, targetType);
-        return renameColumn(createQualifier().rewriteExpression(bare), "", "");
+        SourceExpression qualified = createQualifier().rewriteExpression(bare);
+        return kind == ExpressionKind.TRIGGER_CONDITION
+                ? TriggerCommands.renameColumn(qualified, "", "")
+                : renameColumn(qualified, "", "");
     }
 
     /** Replaces each of dateTimeLiterals by its value in this session, in a form that every session reads alike. */

@@ -15,6 +15,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ final class DependencyFinder {
     record DependentObject(SchemaObject object) implements Dependent {}
 
     record DependentMember(Table table, TableMember member) implements Dependent {}
+
+    record DependentTrigger(Table table, Trigger trigger) implements Dependent {}
 
     record DependentColumn(Table table, Column column) implements Dependent {}
 
@@ -91,6 +94,12 @@ final class DependencyFinder {
                 dependents.add(new DependentDefault(table, column));
             }
         }
+        for (Trigger trigger : table.triggers()) {
+            if (trigger.routineOid() == object.oid()
+                    || refersTo(table, trigger.condition(), ExpressionKind.TRIGGER_CONDITION, object)) {
+                dependents.add(new DependentTrigger(table, trigger));
+            }
+        }
         for (CheckConstraint check : table.checks()) {
             if (refersTo(table, check.condition(), object)) {
                 dependents.add(new DependentMember(table, check));
@@ -104,6 +113,11 @@ final class DependencyFinder {
     }
 
     private boolean refersTo(@Nullable Table table, @Nullable SourceExpression expression, SchemaObject object) {
+        return refersTo(table, expression, ExpressionKind.CHECK, object);
+    }
+
+    private boolean refersTo(
+            @Nullable Table table, @Nullable SourceExpression expression, ExpressionKind kind, SchemaObject object) {
         // Most expressions do not contain the name, and need no parsing. Quotes in a name would be escaped.
         boolean hasPlainName = object.name().indexOf('"') < 0 && object.name().indexOf('\'') < 0;
         if (expression == null
@@ -112,14 +126,14 @@ final class DependencyFinder {
         }
         if (object instanceof Routine) {
             // Only the binder knows which overload a call means.
-            return context.bind(table, expression, ExpressionKind.CHECK, null).getDependencies().stream()
+            return context.bind(table, expression, kind, null).getDependencies().stream()
                     .anyMatch(dependency -> dependency.oid() == object.oid());
         }
         return NameRewriter.findReferences(catalog, expression).stream()
                 .anyMatch(referenced -> referenced.oid() == object.oid());
     }
 
-    /** Returns the views, generated columns and foreign keys that read {@code column}. */
+    /** Returns the views, triggers, generated columns and foreign keys that read {@code column}. */
     List<Dependent> findDependents(Table table, Column column) {
         List<Dependent> dependents = new ArrayList<>();
         for (View view : catalog.getObjects(View.class)) {
@@ -127,6 +141,9 @@ final class DependencyFinder {
                 dependents.add(new DependentObject(view));
             }
         }
+        table.triggers().stream()
+                .filter(trigger -> trigger.usesColumn(column))
+                .forEach(trigger -> dependents.add(new DependentTrigger(table, trigger)));
         for (Column other : table.columns()) {
             if (other.generation() != null
                     && DdlContext.getColumnNames(other.generation()).contains(column.name())) {

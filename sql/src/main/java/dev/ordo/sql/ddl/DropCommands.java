@@ -17,11 +17,14 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.TableTrigger;
+import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.ddl.DependencyFinder.Dependent;
 import dev.ordo.sql.ddl.DependencyFinder.DependentColumn;
 import dev.ordo.sql.ddl.DependencyFinder.DependentDefault;
 import dev.ordo.sql.ddl.DependencyFinder.DependentMember;
 import dev.ordo.sql.ddl.DependencyFinder.DependentObject;
+import dev.ordo.sql.ddl.DependencyFinder.DependentTrigger;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.util.ArrayList;
@@ -59,6 +62,7 @@ final class DropCommands {
         for (Object object : objects) {
             switch (object) {
                 case TableIndex(Table table, Index index) -> dropMember(table.oid(), index);
+                case TableTrigger(Table table, Trigger trigger) -> dropTrigger(table.oid(), trigger);
                 case Schema schema -> dropSchema(schema);
                 case Publication publication -> removeObject(publication.oid());
                 case Role role -> {
@@ -111,6 +115,7 @@ final class DropCommands {
             table.indexes().forEach(index -> dropComment(index.oid(), Comment.KEY_CONSTRAINT));
             table.getConstraints().forEach(constraint -> dropComment(constraint.oid(), 0));
             new PublicationCommands(context).removeTable(table.oid());
+            table.triggers().forEach(trigger -> dropComment(trigger.oid(), 0));
             removeObject(table.oid());
             table.columns().forEach(column -> dropColumnAttachments(table, column));
         } else {
@@ -184,6 +189,11 @@ final class DropCommands {
         }
     }
 
+    private void dropTrigger(int tableOid, Trigger trigger) {
+        context.editor.put(context.getTable(tableOid).withoutTrigger(trigger.oid()));
+        dropComment(trigger.oid(), 0);
+    }
+
     private void dropMember(int tableOid, TableMember member) {
         new SchemaChangeCommands(context).cancelChangesOn(tableOid);
         Table table = context.getTable(tableOid);
@@ -235,6 +245,7 @@ final class DropCommands {
             switch (dependent) {
                 case DependentObject(SchemaObject object) -> dropObject(object);
                 case DependentMember member -> dropMember(ownerOid, member.member());
+                case DependentTrigger trigger -> dropTrigger(ownerOid, trigger.trigger());
                 case DependentColumn column -> dropColumn(ownerOid, column.column());
                 case DependentDefault(Table _, Column column) -> {
                     Table table = context.getTable(ownerOid);
@@ -250,6 +261,7 @@ final class DropCommands {
         return switch (dependent) {
             case DependentObject(SchemaObject object) -> object.oid();
             case DependentMember part -> part.table().oid();
+            case DependentTrigger part -> part.table().oid();
             case DependentColumn part -> part.table().oid();
             case DependentDefault part -> part.table().oid();
         };
@@ -266,6 +278,8 @@ final class DropCommands {
                 member instanceof Index index && !index.isConstraint()
                         ? "index " + index.name()
                         : "constraint " + member.name() + " on " + describe(table);
+            case DependentTrigger(Table table, Trigger trigger) ->
+                "trigger " + trigger.name() + " on " + describe(table);
             case DependentColumn(Table table, Column column) -> "column " + column.name() + " of " + describe(table);
             case DependentDefault(Table table, Column column) ->
                 "default value for column " + column.name() + " of " + describe(table);

@@ -16,11 +16,7 @@ final class EscrowCommands {
     private EscrowCommands() {}
 
     static void setEscrow(DdlContext context, Table table, AlterTableAction.SetEscrow action) {
-        if (context.execution.getClusterVersion() < MIN_CLUSTER_VERSION) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "escrow columns need clusterVersion=%d; upgrade all sites".formatted(MIN_CLUSTER_VERSION));
-        }
+        context.requireClusterVersion(MIN_CLUSTER_VERSION, "escrow columns");
         Column.Escrow escrow = action.needsCheck() ? Column.Escrow.CHECKED : Column.Escrow.UNCHECKED;
         context.editor.put(
                 table.withColumn(table.getColumn(action.column()).withEscrow(action.isEscrow() ? escrow : null)));

@@ -83,15 +83,24 @@ final class ForeignKeyBuilder {
     }
 
     private static Index getUniqueIndex(Table table, List<Integer> columnIds) {
+        boolean hasDeferrableMatch = false;
         for (Index index : table.indexes()) {
-            if (index.isUnique()
+            if (index.kind() != Index.Kind.PLAIN
                     && index.isReadable()
                     && index.predicate() == null
                     && index.keys().size() == columnIds.size()
                     && Set.copyOf(columnIds).size() == columnIds.size()
                     && index.getColumnIds().containsAll(columnIds)) {
-                return index;
+                if (index.isUnique()) {
+                    return index;
+                }
+                hasDeferrableMatch = true;
             }
+        }
+        if (hasDeferrableMatch) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "cannot use a deferrable unique constraint for referenced table \"" + table.name() + "\"");
         }
         throw new SqlException(
                 SqlState.INVALID_FOREIGN_KEY,

@@ -72,7 +72,8 @@ final class IndexCommands {
                 kind,
                 keys,
                 predicate,
-                Index.State.WRITE_ONLY);
+                Index.State.WRITE_ONLY,
+                null);
     }
 
     private Index.Key createKey(Table table, DdlStatement.IndexElement element) {

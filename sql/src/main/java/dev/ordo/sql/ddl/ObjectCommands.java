@@ -23,6 +23,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.TableTrigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ final class ObjectCommands {
             case TableIndex(var table, var index) ->
                 new ConstraintCommands(context).renameMember(table, index, newName);
             case Publication publication -> new PublicationCommands(context).renamePublication(publication, newName);
+            case TableTrigger(var table, var trigger) ->
+                new TriggerCommands(context).renameTrigger(table, trigger, newName);
             case Role role -> new RoleCommands(context).renameRole(role, newName);
             case Schema schema -> {
                 new SchemaCommands(context).checkSchemaName(newName, false);
@@ -122,7 +125,8 @@ final class ObjectCommands {
                 object -> catalog.getQualifiedName(catalog.getObject(object.oid(), SchemaObject.class)));
         for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
             SchemaObject rewritten = switch (object) {
-                case Table table -> table.mapExpressions(rewriter::rewriteExpression);
+                case Table table ->
+                    table.mapExpressions(rewriter::rewriteExpression).mapTriggerConditions(rewriter::rewriteExpression);
                 case Routine routine -> routine.mapExpressions(rewriter::rewriteExpression);
                 case View view -> view.withQueryText(rewriter.rewriteQuery(view.queryText()));
                 default -> object;
@@ -164,9 +168,13 @@ final class ObjectCommands {
             return;
         }
         Object object = requireNonNull(resolver.findOwnedObject(name, false));
-        int objectOid = object instanceof TableIndex index ? index.index().oid() : ((CatalogObject) object).oid();
+        int objectOid = switch (object) {
+            case TableIndex index -> index.index().oid();
+            case TableTrigger trigger -> trigger.trigger().oid();
+            default -> ((CatalogObject) object).oid();
+        };
         int columnId = 0;
-        if (name.memberName() != null) {
+        if (name.memberName() != null && name.kind() != ObjectName.Kind.TRIGGER) {
             if (name.kind() == ObjectName.Kind.COLUMN) {
                 columnId = context.getRelation(name.name())
                         .getColumn(name.memberName())

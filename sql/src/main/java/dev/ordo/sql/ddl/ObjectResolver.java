@@ -1,5 +1,7 @@
 package dev.ordo.sql.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ObjectName.Kind;
 import dev.ordo.sql.catalog.Catalog;
@@ -10,7 +12,10 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.TableTrigger;
+import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -32,6 +37,7 @@ final class ObjectResolver {
         switch (object) {
             case SchemaObject schemaObject -> context.access.checkOwner(schemaObject);
             case TableIndex index -> context.access.checkOwner(index.table());
+            case TableTrigger trigger -> context.access.checkOwner(trigger.table());
             case Schema schema -> context.access.checkOwner(schema);
             case Publication publication -> new PublicationCommands(context).checkOwner(publication);
             case Role _ -> context.access.checkSuperuser("alter or drop roles");
@@ -41,7 +47,7 @@ final class ObjectResolver {
     }
 
     /**
-     * Returns a {@link SchemaObject}, {@link TableIndex}, {@link Schema} or {@link Role}. The kind TABLE
+     * Returns a {@link SchemaObject}, {@link TableIndex}, {@link TableTrigger}, {@link Schema} or {@link Role}. The kind TABLE
      * matches any relation, as in PostgreSQL's ALTER TABLE and GRANT; a column or constraint yields its
      * relation. For a missing object it throws, or with {@code ifExists} sends a notice and returns null.
      */
@@ -50,7 +56,7 @@ final class ObjectResolver {
         Catalog catalog = context.getCatalog();
         String simpleName = name.name().name();
         Object object = switch (name.kind()) {
-            case TABLE, VIEW, SEQUENCE, INDEX, COLUMN, CONSTRAINT -> findRelation(name);
+            case TABLE, VIEW, SEQUENCE, INDEX, COLUMN, CONSTRAINT, TRIGGER -> findRelation(name);
             case SCHEMA -> catalog.findSchema(simpleName);
             case PUBLICATION -> Publication.findByName(catalog, simpleName);
             case ROLE ->
@@ -66,7 +72,7 @@ final class ObjectResolver {
         }
         if (object == null) {
             SqlState state = switch (name.kind()) {
-                case TABLE, VIEW, SEQUENCE, COLUMN, CONSTRAINT -> SqlState.UNDEFINED_TABLE;
+                case TABLE, VIEW, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER -> SqlState.UNDEFINED_TABLE;
                 case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
                 case FUNCTION, PROCEDURE, ROUTINE -> SqlState.UNDEFINED_FUNCTION;
                 default -> SqlState.UNDEFINED_OBJECT;
@@ -74,7 +80,21 @@ final class ObjectResolver {
             String kind = name.memberName() != null ? "relation" : describeKind(name.kind());
             context.skipOrThrow(ifExists, state, kind + " \"" + name.name() + "\" does not exist");
         }
-        return object;
+        return object != null && name.kind() == Kind.TRIGGER ? findTrigger(name, ifExists) : object;
+    }
+
+    private @Nullable TableTrigger findTrigger(ObjectName name, boolean ifExists) {
+        Relation relation = context.getRelation(name.name());
+        String triggerName = requireNonNull(name.memberName());
+        Trigger trigger = relation instanceof Table table ? table.findTrigger(triggerName) : null;
+        if (trigger != null) {
+            return new TableTrigger((Table) relation, trigger);
+        }
+        context.skipOrThrow(
+                ifExists,
+                SqlState.UNDEFINED_OBJECT,
+                TriggerCommands.describe(relation, triggerName) + " does not exist");
+        return null;
     }
 
     static String describeKind(Kind kind) {

@@ -50,6 +50,9 @@ final class RoutineCommands {
                 statement.isStrict(),
                 statement.isSecurityDefiner(),
                 statement.searchPath());
+        if (routine.isTriggerFunction()) {
+            new TriggerCommands(context).checkFunction(routine);
+        }
         Routine existing = findOverload(schema, routine.name(), routine.getInputTypes());
         if (existing != null) {
             if (!existing.getInputRelationOids().equals(routine.getInputRelationOids())) {
@@ -144,7 +147,10 @@ final class RoutineCommands {
                         : context.getType(statement.returnType()).withoutModifier();
         if (outputs.isEmpty()) {
             checkDefinition(declared != null || statement.isProcedure(), "function result type must be specified");
-            if (declared != null && declared.kind() == TypeKind.PSEUDO && !declared.isSameAs(Types.VOID)) {
+            if (declared != null
+                    && declared.kind() == TypeKind.PSEUDO
+                    && !declared.isSameAs(Types.VOID)
+                    && !declared.isSameAs(Types.TRIGGER)) {
                 throw SqlException.unsupported("a function that returns " + declared);
             }
             return declared != null ? declared : Types.VOID;

@@ -90,9 +90,16 @@ final class StoredCallChecker {
         Table table = object instanceof Table definition ? definition : null;
         return listExpressions(object).stream()
                 .map(source -> context.support
-                        .bindExpression(catalog, table, source.expression(), ExpressionKind.CHECK, null)
+                        .bindExpression(catalog, table, source.expression(), getKind(table, source), null)
                         .getDependencies())
                 .toList();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static ExpressionKind getKind(@Nullable Table table, SourceExpression source) {
+        return table != null && table.triggers().stream().anyMatch(trigger -> trigger.condition() == source)
+                ? ExpressionKind.TRIGGER_CONDITION
+                : ExpressionKind.CHECK;
     }
 
     private static List<SourceExpression> listExpressions(SchemaObject object) {
@@ -102,7 +109,7 @@ final class StoredCallChecker {
             return expression;
         };
         if (object instanceof Table table) {
-            table.mapExpressions(collector);
+            table.mapExpressions(collector).mapTriggerConditions(collector);
         } else if (object instanceof Routine routine) {
             routine.mapExpressions(collector);
         }

@@ -3,6 +3,7 @@ package dev.ordo.sql.ddl;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TableConstraint;
 import dev.ordo.sql.catalog.Catalog;
@@ -52,12 +53,12 @@ final class TableCommands {
         statement.columns().forEach(definition -> columns.defineValueSource(tableOid, definition));
         ColumnCommands.checkGenerations(context.getTable(tableOid));
         // A foreign key may refer to a key of this table, and a unique constraint may repeat the primary key.
-        Set<List<String>> keyColumnLists = new HashSet<>();
+        Set<List<Object>> keyDefinitions = new HashSet<>();
         for (TableConstraint constraint : statement.constraints().stream()
                 .sorted(Comparator.comparingInt(TableCommands::getCreationRank))
                 .toList()) {
             boolean isRedundant = constraint instanceof TableConstraint.Key key
-                    && !keyColumnLists.add(key.columns())
+                    && !keyDefinitions.add(List.of(key.columns(), key.deferrability()))
                     && !key.isPrimary()
                     && key.name() == null;
             if (!isRedundant) {
@@ -84,7 +85,8 @@ final class TableCommands {
                 List.of(),
                 List.of(),
                 List.of(),
-                false);
+                false,
+                List.of());
         context.editor.put(table);
         return table;
     }
@@ -168,12 +170,7 @@ final class TableCommands {
             case AlterTableAction.AddIdentity add -> columns.addIdentity(table, add);
             case AlterTableAction.SetReplicaIdentity identity ->
                 new PublicationCommands(context).setIdentity(table, identity.isFull());
-            case AlterTableAction.DisableTriggers _ -> {
-                if (!table.foreignKeys().isEmpty()
-                        || !context.getCatalog().getReferencingKeys(table.oid()).isEmpty()) {
-                    throw SqlException.unsupported("suspending the foreign keys of table \"" + table.name() + "\"");
-                }
-            }
+            case AlterTableAction.SetTriggersEnabled set -> new TriggerCommands(context).setEnabled(table, set);
             case AlterTableAction.AlterIdentity alter -> columns.alterIdentity(table, alter);
             case AlterTableAction.DropIdentity drop -> columns.dropIdentity(table, drop);
             case AlterTableAction.AddConstraint add -> constraints.addConstraint(table, add.constraint());
@@ -213,8 +210,17 @@ final class TableCommands {
                 }
             }
         }
+        tableOids.forEach(oid -> context.access.checkPrivilege(context.getTable(oid), Privilege.TRUNCATE));
+        List<Table> tablesWithTriggers = tableOids.stream()
+                .map(context::getTable)
+                .filter(table -> !table.triggers().isEmpty())
+                .toList();
+        for (Table table : tablesWithTriggers) {
+            if (context.support.fireTruncateTriggers(table, TriggerTiming.BEFORE)) {
+                throw SqlException.unsupported("DDL, TRUNCATE or setval in a BEFORE TRUNCATE trigger");
+            }
+        }
         for (int tableOid : tableOids) {
-            context.access.checkPrivilege(context.getTable(tableOid), Privilege.TRUNCATE);
             new TableStorage(context)
                     .truncate(new SchemaChangeCommands(context).requireNoChange(context.getTable(tableOid)));
         }
@@ -225,6 +231,7 @@ final class TableCommands {
                 }
             }
         }
+        tablesWithTriggers.forEach(table -> context.support.fireTruncateTriggers(table, TriggerTiming.AFTER));
     }
 
     void checkTables(DdlStatement.Maintenance statement) {

@@ -2,6 +2,7 @@ package dev.ordo.sql.engine;
 
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
@@ -16,6 +17,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.planner.Environment;
@@ -188,5 +190,18 @@ final class DdlServices implements DdlSupport {
     public void deleteStorage(int storageId) {
         byte[] prefix = TableLayout.encodePrefix(storageId);
         execution.getTransaction().deleteRange(prefix, KeyCodec.getPrefixEnd(prefix));
+    }
+
+    @Override
+    public boolean fireTruncateTriggers(Table table, TriggerTiming timing) {
+        execution.reloadCatalog();
+        Catalog catalog = execution.getCatalog();
+        TableTriggers triggers = catalog.findObject(table.oid()) instanceof Table current
+                ? engine.getPlans().getEnvironment(execution).getWriter(current).getTriggers()
+                : null;
+        if (triggers != null) {
+            triggers.fireForTruncate(timing, execution);
+        }
+        return !catalog.getVersion().equals(execution.getCatalog().getVersion());
     }
 }

@@ -67,6 +67,7 @@ public final class NewMembers {
                         .map(column -> column.type().isArray() ? column.type().elementType() : column.type())
                         .allMatch(type ->
                                 Objects.equals(oldCatalog.findObject(type.oid()), newCatalog.findObject(type.oid())))
+                && selected.indexes().stream().noneMatch(Index::isDeferrable)
                 && selected.foreignKeys().stream()
                         .allMatch(key -> oldCatalog.findObject(key.referencedTableOid()) instanceof Table parent
                                 && parent.findMember(key.referencedIndexOid()) != null

@@ -13,6 +13,7 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.DmlPlan;
@@ -20,6 +21,7 @@ import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatefulFunctions;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.StatementRunner;
+import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Environment;
@@ -65,7 +67,7 @@ final class PlanCache implements StatementRunner {
     }
 
     /** A routine keeps one plan for each statement, so callers whose plans differ need their own copies. */
-    private record RoutineKey(int oid, String roleName, List<String> searchPath) {}
+    private record RoutineKey(int oid, int triggerTableOid, String roleName, List<String> searchPath) {}
 
     private sealed interface TemplatePlan {
         record Usable(Statement statement, List<SqlType> parameterTypes, StatementPlan plan) implements TemplatePlan {}
@@ -234,7 +236,10 @@ final class PlanCache implements StatementRunner {
             types.add(
                     declared == null
                             ? Types.UNKNOWN
-                            : Objects.requireNonNullElse(execution.getCatalog().findType(declared.oid()), declared));
+                            : !declared.fields().isEmpty()
+                                    ? declared
+                                    : Objects.requireNonNullElse(
+                                            execution.getCatalog().findType(declared.oid()), declared));
         }
         types = inferTypes(parsed.statement(), types, execution);
         return new CachedStatement(
@@ -288,19 +293,41 @@ final class PlanCache implements StatementRunner {
             Routine routine, SqlType resultType, @Nullable Object[] arguments, Execution execution) {
         return execution
                 .chargePlanning(
-                        routine.oid(), routine, routine.body().length(), () -> loadRoutine(routine, execution), _ -> 0)
+                        routine.oid(),
+                        routine,
+                        routine.body().length(),
+                        () -> loadRoutine(routine, null, execution),
+                        _ -> 0)
                 .call(resultType, arguments, execution);
     }
 
-    private CompiledRoutine loadRoutine(Routine routine, Execution execution) {
+    @Override
+    public @Nullable Object callTrigger(TriggerCall call, Execution execution) {
+        Routine function = call.function();
+        return execution
+                .chargePlanning(
+                        List.of(function.oid(), "trigger", call.table().oid()),
+                        function,
+                        function.body().length(),
+                        () -> loadRoutine(function, call.table(), execution),
+                        _ -> 0)
+                .callTrigger(call, execution);
+    }
+
+    private CompiledRoutine loadRoutine(Routine routine, @Nullable Table triggerTable, Execution execution) {
         Catalog catalog = execution.getCatalog();
         // The calling statement may have replaced or dropped the routine since it was planned.
         return routine.equals(catalog.findObject(routine.oid()))
+                        && (triggerTable == null || triggerTable.equals(catalog.findObject(triggerTable.oid())))
                 ? getGeneration(execution)
                         .routines
                         .get(
-                                new RoutineKey(routine.oid(), execution.getRoleName(), execution.getSearchPath()),
-                                _ -> new CompiledRoutine(routine, catalog, this::plan))
-                : new CompiledRoutine(routine, catalog, this::plan);
+                                new RoutineKey(
+                                        routine.oid(),
+                                        triggerTable == null ? 0 : triggerTable.oid(),
+                                        execution.getRoleName(),
+                                        execution.getSearchPath()),
+                                _ -> new CompiledRoutine(routine, triggerTable, catalog, this::plan))
+                : new CompiledRoutine(routine, triggerTable, catalog, this::plan);
     }
 }

@@ -10,16 +10,15 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
-import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
-import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.DeferrableKey;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -30,10 +29,14 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares statements and caches their plans. A site has one instance, which is thread-safe. */
 public final class SqlEngine {
+    /** The cost in replay of searching one table for the name of a constraint. */
+    private static final long CONSTRAINT_LOOKUP_COST = 500;
+
     private final CatalogStore catalogStore = new CatalogStore(SystemRelations.ALL);
     private final PlanCache plans;
 
@@ -95,7 +98,14 @@ public final class SqlEngine {
     public RowInserter openInserter(
             QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution).openInserter(table, columnNames, execution);
+        return createPlanner(execution).openInserter(table, columnNames, true, execution);
+    }
+
+    /** As {@link #openInserter}, for rows that have been dumped from a database. No trigger fires. */
+    public RowInserter openImportInserter(
+            QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        return createPlanner(execution).openInserter(table, columnNames, false, execution);
     }
 
     /** As {@link #openInserter}, for the next transaction of the staged load with loadOid. */
@@ -103,7 +113,7 @@ public final class SqlEngine {
             int loadOid, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
         Table table = getStagedLoads(transaction, context).resume(loadOid);
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution).openInserter(table, columnNames, execution);
+        return createPlanner(execution).openInserter(table, columnNames, false, execution);
     }
 
     /** Returns the commands that begin and finish a load of several transactions. */
@@ -134,34 +144,65 @@ public final class SqlEngine {
                 link.checkDeferred(check.values(), isCommit, execution);
             }
         }
+        for (byte[] prefix : context.getDeferredConstraints().getKeyChecks()) {
+            DeferrableKey key = environment.findDeferrableKey(prefix);
+            if (key != null && (isCommit || !context.getDeferredConstraints().isDeferred(key.getIndex()))) {
+                key.checkPrefix(prefix, execution);
+            }
+        }
+    }
+
+    /** Returns a consumer of written keys and values, which raises 23505 for one that violates a deferrable key. */
+    public BiConsumer<byte[], byte[]> openDeferrableKeyChecker(
+            KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        Environment environment = plans.getEnvironment(execution);
+        return (entryKey, entryValue) -> {
+            DeferrableKey key = environment.findDeferrableKey(entryKey);
+            if (key != null) {
+                key.checkEntry(entryKey, entryValue, execution);
+            }
+        };
+    }
+
+    /** Checks the deferrable keys of tableName on all of its rows. */
+    public void checkDeferrableKeys(
+            QualifiedName tableName, KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        Table table = (Table) execution.getCatalog().getRelation(tableName, execution.getExpandedSearchPath());
+        plans.getEnvironment(execution)
+                .getWriter(table)
+                .listDeferrableKeys()
+                .forEach(key -> key.checkAllEntries(execution));
     }
 
     /** Implements SET CONSTRAINTS, and runs the pending checks that it makes immediate. */
     public void setConstraintMode(
             SessionStatement.SetConstraints statement, KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        statement.names().forEach(name -> checkConstraintName(name, statement.isDeferred(), execution));
-        context.getDeferredConstraints()
-                .setMode(statement.names().stream().map(QualifiedName::name).toList(), statement.isDeferred());
+        List<Integer> oids = statement.names().stream()
+                .flatMap(name -> resolveConstraints(name, statement.isDeferred(), execution).stream())
+                .map(TableMember::oid)
+                .toList();
+        context.getDeferredConstraints().setMode(oids, statement.isDeferred());
         checkDeferredConstraints(transaction, context, false);
     }
 
-    private static void checkConstraintName(QualifiedName name, boolean isDeferred, Execution execution) {
+    private static List<TableMember> resolveConstraints(QualifiedName name, boolean isDeferred, Execution execution) {
         Catalog catalog = execution.getCatalog();
         for (Schema schema : catalog.getCandidateSchemas(name, execution.getExpandedSearchPath())) {
-            List<TableMember> constraints = catalog.getObjects(Table.class).stream()
+            List<Table> tables = catalog.getObjects(Table.class);
+            execution.chargeCost(tables.size() * CONSTRAINT_LOOKUP_COST);
+            List<TableMember> constraints = tables.stream()
                     .filter(table -> table.schemaOid() == schema.oid())
                     .map(table -> table.findConstraint(name.name()))
                     .filter(Objects::nonNull)
                     .toList();
-            if (isDeferred
-                    && !constraints.stream()
-                            .allMatch(constraint -> constraint instanceof ForeignKey key
-                                    && key.deferrability() != Deferrability.NOT_DEFERRABLE)) {
+            if (isDeferred && !constraints.stream().allMatch(TableMember::isDeferrable)) {
                 throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
             }
             if (!constraints.isEmpty()) {
-                return;
+                return constraints;
             }
         }
         throw new SqlException(SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");

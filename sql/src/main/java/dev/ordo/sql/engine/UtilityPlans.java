@@ -95,7 +95,11 @@ final class UtilityPlans {
     record SetConstraints(SessionStatement.SetConstraints statement, SqlEngine engine) implements SessionCommand {
         @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
-            execution.denyReplay("SET CONSTRAINTS");
+            if (statement.isDeferred()) {
+                execution.denyReplayBefore(3, "SET CONSTRAINTS");
+            } else {
+                execution.denyReplay("SET CONSTRAINTS ... IMMEDIATE");
+            }
             execution.checkWriteAllowed("SET CONSTRAINTS");
             engine.setConstraintMode(statement, execution.getTransaction(), execution);
             return new CompletedResult("SET CONSTRAINTS");

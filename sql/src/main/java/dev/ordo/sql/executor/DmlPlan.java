@@ -4,7 +4,6 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,19 +92,19 @@ public record DmlPlan(
         if (isModifying) {
             execution.checkWriteAllowed("INSERT, UPDATE or DELETE");
         }
-        Deque<ForeignKeyLink.Event> outerEvents = execution.foreignKeyEvents;
-        execution.foreignKeyEvents = null;
+        StatementEvents outerEvents = execution.events;
+        execution.events = null;
         try {
             List<@Nullable Object[]> rows = columns == null ? List.of() : new ArrayList<>();
             long rowCount = runToCompletion(parameters, execution, columns == null ? null : rows);
-            ForeignKeyLink.processEvents(execution);
+            StatementEvents.processAll(execution);
             return new CompletedResult(tagPrefix, rowCount, rows);
         } finally {
-            execution.foreignKeyEvents = outerEvents;
+            execution.events = outerEvents;
         }
     }
 
-    /** Runs the statement and returns its row count, but leaves its foreign key events to the caller. */
+    /** Runs the statement and returns its row count, but leaves its events to the caller. */
     long countRows(@Nullable Object[] parameters, Execution execution) {
         chargeStart(execution);
         return runToCompletion(parameters, execution, null);

@@ -21,7 +21,6 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -72,9 +71,12 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Nullable
     RowMonitor rowMonitor;
 
-    /** The foreign key work that the innermost running statement does when it ends. */
+    /** The work that the innermost running statement does when it ends. */
     @Nullable
-    Deque<ForeignKeyLink.Event> foreignKeyEvents;
+    StatementEvents events;
+
+    /** The number of trigger functions that are running. */
+    int triggerDepth;
 
     /** The root of the top-level plan, once it has started. */
     @Nullable

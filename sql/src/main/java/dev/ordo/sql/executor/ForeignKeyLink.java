@@ -1,7 +1,7 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.DeferredConstraints;
-import dev.ordo.sql.ast.TableConstraint.Deferrability;
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
@@ -10,9 +10,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -35,11 +33,22 @@ public final class ForeignKeyLink {
      * A new reference to values from the row at childKey; or, if that is null, the change of a parent's key from values
      * to newValues, which is null for a deletion.
      */
-    record Event(
+    private record Event(
             ForeignKeyLink link,
             byte @Nullable [] childKey,
             @Nullable Object[] values,
-            @Nullable Object @Nullable [] newValues) {}
+            @Nullable Object @Nullable [] newValues)
+            implements StatementEvents.Event {
+        @Override
+        public void process(Execution execution) {
+            execution.chargeMemory(-EVENT_BYTES);
+            if (childKey != null) {
+                link.checkReference(childKey, values, execution);
+            } else {
+                link.applyAction(values, newValues, execution);
+            }
+        }
+    }
 
     private final ForeignKey key;
     private final TableLayout childLayout;
@@ -91,25 +100,8 @@ public final class ForeignKeyLink {
                 .collect(Collectors.joining(separator));
     }
 
-    /** Processes the events of the statement that has just ended, and those that their actions cause. */
-    public static void processEvents(Execution execution) {
-        Deque<Event> events = execution.foreignKeyEvents;
-        while (events != null && !events.isEmpty()) {
-            Event event = events.removeFirst();
-            execution.chargeMemory(-EVENT_BYTES);
-            if (event.childKey != null) {
-                event.link.checkReference(event.childKey, event.values, execution);
-            } else {
-                event.link.applyAction(event.values, event.newValues, execution);
-            }
-        }
-    }
-
     private static void addEvent(Event event, Execution execution) {
-        if (execution.foreignKeyEvents == null) {
-            execution.foreignKeyEvents = new ArrayDeque<>();
-        }
-        execution.foreignKeyEvents.addLast(event);
+        StatementEvents.of(execution).addEvent(event);
         execution.chargeMemory(EVENT_BYTES);
     }
 
@@ -178,6 +170,9 @@ public final class ForeignKeyLink {
     }
 
     private void applyAction(@Nullable Object[] values, @Nullable Object @Nullable [] newValues, Execution execution) {
+        // A BEFORE trigger can skip or undo the change of a child.
+        boolean mayKeepChildren =
+                child.triggers().stream().anyMatch(trigger -> trigger.timing() == TriggerTiming.BEFORE);
         boolean isViolated = switch (newValues == null ? key.onDelete() : key.onUpdate()) {
             case NO_ACTION -> !deferCheck(values, execution) && isDangling(values, execution);
             case RESTRICT -> hasChild(values, execution);
@@ -189,11 +184,11 @@ public final class ForeignKeyLink {
                     System.arraycopy(newValues, 0, parameters, values.length, values.length);
                     updateChildren(i -> "$" + (values.length + i + 1), parameters, execution);
                 }
-                yield false;
+                yield mayKeepChildren && isDangling(values, execution);
             }
             case SET_NULL -> {
                 updateChildren(_ -> "NULL", values, execution);
-                yield false;
+                yield mayKeepChildren && isDangling(values, execution);
             }
             case SET_DEFAULT -> {
                 updateChildren(_ -> "DEFAULT", values, execution);
@@ -222,10 +217,7 @@ public final class ForeignKeyLink {
     }
 
     private boolean isDeferred(Execution execution) {
-        return key.deferrability() != Deferrability.NOT_DEFERRABLE
-                && execution
-                        .getDeferredConstraints()
-                        .isDeferred(key.name(), key.deferrability() == Deferrability.INITIALLY_DEFERRED);
+        return key.isDeferrable() && execution.getDeferredConstraints().isDeferred(key);
     }
 
     /** Leaves the check of values to the commit if the constraint is deferred, and returns whether it is. */
@@ -265,7 +257,8 @@ public final class ForeignKeyLink {
                 execution.getCatalog().getRole(child.header().ownerOid()).name();
         return execution.runAs(
                 ownerName,
-                List.of(),
+                // The names in a trigger function resolve as in the statement that caused the action.
+                child.triggers().isEmpty() ? List.of() : null,
                 true,
                 () -> execution.runNested(
                         ACTION_DEPTH,

@@ -21,8 +21,13 @@ public final class IndexLayout {
     /** The longest key of a row or an index entry. */
     public static final int MAX_KEY_BYTES = 8192;
 
-    /** A stored entry. isUnique says that no other row may have its key. */
-    record Entry(byte[] key, byte[] value, boolean isUnique) {}
+    /**
+     * A stored entry.
+     *
+     * @param isUnique whether no other row may have its key
+     * @param isDeferrable whether no other row may have its values once a {@link DeferrableKey} is checked
+     */
+    record Entry(byte[] key, byte[] value, boolean isUnique, boolean isDeferrable) {}
 
     private final TableLayout tableLayout;
     private final Index index;
@@ -75,7 +80,8 @@ public final class IndexLayout {
         value.writeVarInt(isUnique ? 0 : locatorLength);
         (isUnique ? value : key).writeBytes(rowKey, locatorStart, locatorLength);
         checkKeyLength(key.size(), index.name());
-        return new Entry(key.toByteArray(), value.toByteArray(), isUnique);
+        return new Entry(
+                key.toByteArray(), value.toByteArray(), isUnique, index.deferral() != null && !Call.hasNull(values));
     }
 
     /** Returns the key under which this unique index would hold the row in rowFrame, or null if none can conflict. */
@@ -112,6 +118,10 @@ public final class IndexLayout {
         byte[] rowKey = Arrays.copyOf(tablePrefix, tablePrefix.length + locatorLength);
         System.arraycopy(source, source.length - locatorLength, rowKey, tablePrefix.length, locatorLength);
         return rowKey;
+    }
+
+    SqlException createDuplicateError(Frame rowFrame) {
+        return createUniqueViolation(rowFrame, "duplicate key value violates unique constraint", "already exists.");
     }
 
     SqlException createUniqueViolation(Frame rowFrame, String messageFormat, String detailSuffix) {

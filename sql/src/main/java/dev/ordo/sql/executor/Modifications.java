@@ -45,13 +45,56 @@ public final class Modifications {
             return !(frame.reader instanceof StatementSnapshot snapshot) || snapshot.beginRowChange(key);
         }
 
+        /**
+         * Fires the BEFORE ROW triggers for the row at key, after {@link #beginChange}. The result is that of {@link
+         * TableTriggers.Selection#fireBeforeRow}.
+         */
+        @Nullable
+        Object @Nullable [] fireBeforeChange(
+                TableTriggers.Selection triggers,
+                byte[] key,
+                @Nullable Object[] oldRow,
+                @Nullable Object @Nullable [] newRow,
+                Frame frame) {
+            if (!triggers.hasBeforeTriggers()) {
+                return newRow == null ? oldRow : newRow;
+            }
+            KeyValueTransaction transaction = frame.execution.getTransaction();
+            byte[] stored = transaction.get(key);
+            @Nullable Object[] row = triggers.fireBeforeRow(oldRow, newRow, frame.execution);
+            writer.checkDefinitionIsCurrent(frame.execution);
+            if (row == null) {
+                ((StatementSnapshot) frame.reader).cancelRowChange(key);
+            } else if (!Arrays.equals(stored, transaction.get(key))) {
+                throw StatementSnapshot.createConcurrentChange();
+            }
+            return row;
+        }
+
         String getName() {
             return writer.getLayout().getTable().name();
         }
     }
 
-    /** New values of the columns at columnIndexes. */
-    public record Assignments(int[] columnIndexes, Scalar[] values) {
+    /** New values of the columns at columnIndexes, and the triggers that an UPDATE of those columns fires. */
+    public record Assignments(int[] columnIndexes, Scalar[] values, TableTriggers.@Nullable Selection triggers) {
+        /** Replaces oldRow, and leaves the new row in the target's slots. Returns its key, or null if a trigger skips it. */
+        byte @Nullable [] writeRow(
+                Target target, byte[] key, @Nullable Object[] oldRow, @Nullable Object[] assignedRow, Frame frame) {
+            @Nullable
+            Object[] newRow =
+                    triggers == null ? assignedRow : target.fireBeforeChange(triggers, key, oldRow, assignedRow, frame);
+            if (newRow == null) {
+                return null;
+            }
+            byte[] newKey = target.writer.updateRow(key, oldRow, newRow, frame.execution);
+            if (triggers != null) {
+                triggers.queueAfterRow(oldRow, newRow, frame.execution);
+            }
+            target.storeRow(frame, newRow);
+            return newKey;
+        }
+
         @Nullable
         Object[] apply(Target target, byte[] key, @Nullable Object[] oldRow, Frame frame) {
             EscrowWrites escrowWrites = frame.execution.getEscrowWrites();
@@ -84,7 +127,9 @@ public final class Modifications {
             Target target,
             Scalar[] values,
             @Nullable ConflictAction onConflict,
-            int xmaxSlot) implements Operator.Unary {
+            int xmaxSlot,
+            TableTriggers.@Nullable Selection triggers)
+            implements Operator.Unary {
         @Override
         public Cursor open(Frame frame) {
             Set<ByteBuffer> writtenKeys = onConflict != null && onConflict.assignments != null ? new HashSet<>() : null;
@@ -118,7 +163,14 @@ public final class Modifications {
         }
 
         private boolean writeRow(Frame frame, @Nullable Set<ByteBuffer> writtenKeys) {
-            Frame row = target.writer.completeRow(evaluateValues(frame), frame.execution);
+            @Nullable
+            Object[] proposedRow = triggers == null
+                    ? evaluateValues(frame)
+                    : triggers.fireBeforeRow(null, evaluateValues(frame), frame.execution);
+            if (proposedRow == null) {
+                return false;
+            }
+            Frame row = target.writer.completeRow(proposedRow, frame.execution);
             target.writer.checkDefinitionIsCurrent(frame.execution);
             if (onConflict != null) {
                 for (IndexLayout arbiter : onConflict.arbiters) {
@@ -130,6 +182,9 @@ public final class Modifications {
                 }
             }
             byte[] key = target.writer.insertRow(row);
+            if (triggers != null) {
+                triggers.queueAfterRow(null, row.slots, frame.execution);
+            }
             if (writtenKeys != null) {
                 writtenKeys.add(ByteBuffer.wrap(key));
             }
@@ -169,8 +224,11 @@ public final class Modifications {
                 throw StatementSnapshot.createConcurrentChange();
             }
             target.writer.checkDefinitionIsCurrent(frame.execution);
-            writtenKeys.add(ByteBuffer.wrap(target.writer.updateRow(key, oldRow, newRow, frame.execution)));
-            target.storeRow(frame, newRow);
+            byte[] newKey = action.assignments.writeRow(target, key, oldRow, newRow, frame);
+            if (newKey == null) {
+                return false;
+            }
+            writtenKeys.add(ByteBuffer.wrap(newKey));
             frame.slots[xmaxSlot] = 1L;
             return true;
         }
@@ -198,9 +256,8 @@ public final class Modifications {
                         byte[] key = target.loadKey(frame);
                         @Nullable Object[] row = target.loadRow(frame);
                         @Nullable Object[] newRow = assignments.apply(target, key, row, frame);
-                        if (target.beginChange(frame, key)) {
-                            target.writer.updateRow(key, row, newRow, frame.execution);
-                            target.storeRow(frame, newRow);
+                        if (target.beginChange(frame, key)
+                                && assignments.writeRow(target, key, row, newRow, frame) != null) {
                             oldRow = row;
                             return true;
                         }
@@ -217,7 +274,8 @@ public final class Modifications {
     }
 
     /** Deletes the row in the target's slots. */
-    public record Delete(Operator input, Target target) implements Operator.Unary {
+    public record Delete(Operator input, Target target, TableTriggers.@Nullable Selection triggers)
+            implements Operator.Unary {
         @Override
         public Cursor open(Frame frame) {
             return new Cursor.Forwarding(input.open(frame)) {
@@ -231,7 +289,13 @@ public final class Modifications {
                             if (escrowWrites != null) {
                                 new EscrowAssignments(escrowWrites, target, key, row).requireUnchangedValues();
                             }
+                            if (triggers != null && target.fireBeforeChange(triggers, key, row, null, frame) == null) {
+                                continue;
+                            }
                             target.writer.deleteRow(key, row, frame.execution);
+                            if (triggers != null) {
+                                triggers.queueAfterRow(row, null, frame.execution);
+                            }
                             return true;
                         }
                     }
@@ -243,6 +307,31 @@ public final class Modifications {
         @Override
         public String describe() {
             return "Delete on " + target.getName();
+        }
+    }
+
+    /** Fires the statement triggers around input, which is one of the other operators of this class. */
+    public record StatementTriggers(Operator input, TableTriggers.Selection triggers) implements Operator.Unary {
+        @Override
+        public Cursor open(Frame frame) {
+            triggers.beginStatement(frame.execution);
+            return new Cursor.Forwarding(input.open(frame)) {
+                private boolean isEnded;
+
+                @Override
+                public boolean next() {
+                    if (!isEnded && !source.next()) {
+                        isEnded = true;
+                        triggers.endStatement(frame.execution);
+                    }
+                    return !isEnded;
+                }
+            };
+        }
+
+        @Override
+        public String describe() {
+            return "";
         }
     }
 }

@@ -39,7 +39,8 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             CommonTables.Recursion.class,
             Modifications.Insert.class,
             Modifications.Update.class,
-            Modifications.Delete.class);
+            Modifications.Delete.class,
+            Modifications.StatementTriggers.class);
 
     /** Returns the description of an operator under root or subqueries that is not replayable, or null. */
     public static @Nullable String findDeniedOperator(Operator root, List<Subquery> subqueries) {

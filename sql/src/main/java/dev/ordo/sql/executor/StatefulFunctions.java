@@ -73,6 +73,9 @@ public final class StatefulFunctions {
                     Volatility.STABLE,
                     (context, _) -> ((Execution) context).getRoleName()));
         }
+        definitions.add(FunctionDefinition.createScalar(
+                "pg_trigger_depth", List.of(), Types.INT4, Volatility.STABLE, (context, _) ->
+                        (long) ((Execution) context).triggerDepth));
         addSequenceFunctions(definitions);
         for (List<SqlType> types : List.of(List.of(Types.INT8), List.of(Types.INT4, Types.INT4))) {
             for (String suffix : List.of("", "_shared")) {

@@ -11,6 +11,10 @@ public interface StatementRunner {
     @Nullable
     Object callRoutine(Routine routine, SqlType resultType, @Nullable Object[] arguments, Execution execution);
 
+    /** Calls a trigger function, and returns its record or null. */
+    @Nullable
+    Object callTrigger(TriggerCall call, Execution execution);
+
     /** Returns the plan of a statement for the current catalog, role and search path of execution. */
     StatementPlan getPlan(String text, List<SqlType> parameterTypes, Execution execution);
 }

@@ -61,6 +61,11 @@ final class StatementSnapshot extends ForwardingTransaction {
         return true;
     }
 
+    /** Reverses {@link #beginRowChange} for a row that a trigger has skipped. */
+    void cancelRowChange(byte[] key) {
+        changedRowKeys.remove(ByteBuffer.wrap(key));
+    }
+
     static SqlException createConcurrentChange() {
         return new SqlException(
                 SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,

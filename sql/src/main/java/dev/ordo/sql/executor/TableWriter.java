@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor;
 
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Privilege;
@@ -10,6 +11,7 @@ import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ public final class TableWriter {
     private final Generation[] generations;
     private final ForeignKeyLink[] outgoingKeys;
     private final ForeignKeyLink[] incomingKeys;
+    private final @Nullable TableTriggers triggers;
+    private final boolean defersKeyChecks;
 
     public TableWriter(
             Catalog catalog,
@@ -40,7 +44,11 @@ public final class TableWriter {
             List<Check> checks,
             List<Generation> generations,
             List<ForeignKeyLink> outgoingKeys,
-            List<ForeignKeyLink> incomingKeys) {
+            List<ForeignKeyLink> incomingKeys,
+            @Nullable TableTriggers triggers,
+            boolean defersKeyChecks) {
+        this.defersKeyChecks = defersKeyChecks;
+        this.triggers = triggers;
         this.catalog = catalog;
         this.layout = layout;
         this.table = layout.getTable();
@@ -62,9 +70,26 @@ public final class TableWriter {
         return layout;
     }
 
+    /** Returns null if the table has no enabled trigger. The caller fires them. */
+    public @Nullable TableTriggers getTriggers() {
+        return triggers;
+    }
+
+    /** See {@link TableTriggers#select}. */
+    public TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
+        return triggers == null ? null : triggers.select(event, columnIndexes);
+    }
+
     /** Returns the layout of each of {@link Table#indexes}. */
     public List<IndexLayout> getIndexes() {
         return indexes;
+    }
+
+    public List<DeferrableKey> listDeferrableKeys() {
+        return indexes.stream()
+                .filter(index -> index.getIndex().isDeferrable())
+                .map(index -> new DeferrableKey(layout, index))
+                .toList();
     }
 
     /** Returns the foreign key of this table that has oid, or null. */
@@ -190,7 +215,7 @@ public final class TableWriter {
             return;
         }
         byte[] existing = entry.isUnique() ? execution.getTransaction().get(entry.key()) : null;
-        if (existing == null) {
+        if (existing == null && !(entry.isDeferrable() && DeferrableKey.hasDuplicate(entry, execution))) {
             execution.getTransaction().put(entry.key(), entry.value());
         } else if (!Arrays.equals(existing, entry.value())) {
             throw index.createUniqueViolation(row, "could not create unique index", "is duplicated.");
@@ -206,14 +231,19 @@ public final class TableWriter {
 
     private static void checkIsAbsent(IndexLayout index, byte[] key, Frame row) {
         if (row.execution.getTransaction().exists(key)) {
-            throw index.createUniqueViolation(row, "duplicate key value violates unique constraint", "already exists.");
+            throw index.createDuplicateError(row);
         }
     }
 
-    private static void putEntry(IndexLayout index, IndexLayout.@Nullable Entry entry, Frame row) {
+    private void putEntry(IndexLayout index, IndexLayout.@Nullable Entry entry, Frame row) {
         if (entry != null) {
             if (entry.isUnique()) {
                 checkIsAbsent(index, entry.key(), row);
+            } else if (entry.isDeferrable() && DeferrableKey.hasDuplicate(entry, row.execution)) {
+                if (!defersKeyChecks) {
+                    throw index.createDuplicateError(row);
+                }
+                new DeferrableKey(layout, index).queueCheck(entry, row.execution);
             }
             row.execution.getTransaction().put(entry.key(), entry.value());
         }

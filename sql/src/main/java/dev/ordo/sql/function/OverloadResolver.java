@@ -15,6 +15,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -246,7 +247,7 @@ final class OverloadResolver {
     }
 
     private static boolean isPolymorphic(SqlType type) {
-        return type.kind() == TypeKind.PSEUDO && !type.isSameAs(VOID);
+        return type.kind() == TypeKind.PSEUDO && !type.isSameAs(VOID) && !type.isSameAs(Types.TRIGGER);
     }
 
     private static boolean isArrayParameter(SqlType type) {

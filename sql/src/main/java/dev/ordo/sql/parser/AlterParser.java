@@ -99,13 +99,21 @@ final class AlterParser {
         do {
             if (tokens.peek(1).is("(") && tokens.acceptAny("set", "reset")) {
                 elements.skipStorageParameters();
-            } else if (tokens.accept("disable", "trigger", "all")) {
-                actions.add(new AlterTableAction.DisableTriggers());
-            } else if (!tokens.accept("enable", "trigger", "all")) {
+            } else if (tokens.isAtAny("enable", "disable") && tokens.peek(1).is("trigger")) {
+                actions.add(parseTriggerAction());
+            } else {
                 actions.add(parseTableAction());
             }
         } while (tokens.accept(","));
         return List.copyOf(actions);
+    }
+
+    private AlterTableAction parseTriggerAction() {
+        boolean isEnabled = tokens.next().is("enable");
+        tokens.expect("trigger");
+        boolean isAll = tokens.accept("all");
+        return new AlterTableAction.SetTriggersEnabled(
+                isAll || tokens.accept("user") ? null : tokens.expectIdentifier(), isAll, isEnabled);
     }
 
     private AlterTableAction parseTableAction() {

@@ -35,6 +35,9 @@ final class CreateParser {
         if (tokens.isAtAny("function", "procedure")) {
             return new RoutineParser(parser).parseCreateRoutine(orReplace);
         }
+        if (tokens.accept("trigger")) {
+            return new TriggerParser(parser).parseCreateTrigger(orReplace);
+        }
         if (tokens.accept("view")) {
             return parseCreateView(orReplace);
         }

@@ -42,7 +42,6 @@ final class ObjectCommandParser {
             "tablespace",
             "text search",
             "transform",
-            "trigger",
             "user mapping");
 
     private final Parser parser;
@@ -86,6 +85,7 @@ final class ObjectCommandParser {
                 "routine",
                 "role",
                 "publication",
+                "trigger",
                 "extension");
         return Kind.valueOf(keyword.toUpperCase(Locale.ROOT));
     }
@@ -98,10 +98,10 @@ final class ObjectCommandParser {
             case FUNCTION, PROCEDURE, ROUTINE ->
                 new ObjectName(kind, tokens.expectQualifiedName(), null, tokens.isAt("(") ? parseInputTypes() : null);
             case COLUMN -> parseColumnName();
-            case CONSTRAINT -> {
-                String constraintName = tokens.expectIdentifier();
+            case CONSTRAINT, TRIGGER -> {
+                String memberName = tokens.expectIdentifier();
                 tokens.expect("on");
-                yield new ObjectName(kind, tokens.expectQualifiedName(), constraintName, null);
+                yield new ObjectName(kind, tokens.expectQualifiedName(), memberName, null);
             }
             case TABLE -> new ObjectName(kind, FromParser.parseTableName(tokens));
             case INDEX, VIEW, SEQUENCE, TYPE -> new ObjectName(kind, tokens.expectQualifiedName());

@@ -41,7 +41,7 @@ final class RoutineParser {
                     () -> new FunctionParameter(tokens.expectIdentifier(), ParameterMode.TABLE, parseType(), null)));
         } else if (!isProcedure && !tokens.isAt("returns", "null") && tokens.accept("returns")) {
             returnsSet = tokens.accept("setof");
-            tokens.rejectAny("a function that returns ", "trigger", "event_trigger");
+            tokens.rejectAny("a function that returns ", "event_trigger");
             returnType = parseType();
         }
         while (!tokens.isAtStatementEnd()) {

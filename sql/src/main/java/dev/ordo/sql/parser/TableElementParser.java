@@ -127,10 +127,11 @@ final class TableElementParser {
         String indexName = column == null && tokens.accept("using", "index") ? tokens.expectIdentifier() : null;
         List<String> columns = indexName == null ? parseConstraintColumns(column) : List.of();
         skipIndexClauses();
-        if (parseDeferrability() != Deferrability.NOT_DEFERRABLE) {
-            throw tokens.createUnsupportedError("a deferrable primary key or unique constraint");
+        Deferrability deferrability = parseDeferrability();
+        if (indexName != null && deferrability != Deferrability.NOT_DEFERRABLE) {
+            throw tokens.createUnsupportedError("a deferrable constraint USING INDEX");
         }
-        return new TableConstraint.Key(name, isPrimary, columns, indexName);
+        return new TableConstraint.Key(name, isPrimary, columns, indexName, deferrability);
     }
 
     private TableConstraint parseReferences(@Nullable String name, List<String> columns) {

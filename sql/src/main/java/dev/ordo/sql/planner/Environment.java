@@ -1,14 +1,21 @@
 package dev.ordo.sql.planner;
 
+import com.google.common.base.Suppliers;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.sql.executor.DeferrableKey;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.function.FunctionRegistry;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What plans depend on: one version of the catalog and the site's built-in objects. Thread-safe. */
 public final class Environment {
@@ -19,6 +26,9 @@ public final class Environment {
     private final boolean isReplay;
     private final Map<Table, TableLayout> layouts = Collections.synchronizedMap(new IdentityHashMap<>());
     private final Map<Table, TableWriter> writers = Collections.synchronizedMap(new IdentityHashMap<>());
+
+    private final Supplier<Map<Integer, Table>> tablesByDeferrableStorageId =
+            Suppliers.memoize(this::indexDeferrableKeys);
 
     public Environment(
             Catalog catalog,
@@ -61,5 +71,25 @@ public final class Environment {
     /** Returns the writer of a table of the catalog. */
     public TableWriter getWriter(Table table) {
         return writers.computeIfAbsent(table, _ -> TableCompiler.compileWriter(this, table, true));
+    }
+
+    private Map<Integer, Table> indexDeferrableKeys() {
+        Map<Integer, Table> tables = new HashMap<>();
+        for (Table table : catalog.getObjects(Table.class)) {
+            table.indexes().stream().filter(Index::isDeferrable).forEach(index -> tables.put(index.storageId(), table));
+        }
+        return tables;
+    }
+
+    /** Returns the deferrable constraint in whose index key lies, or null. */
+    public @Nullable DeferrableKey findDeferrableKey(byte[] key) {
+        int storageId = TableLayout.readStorageId(new ByteReader(key));
+        Table table = tablesByDeferrableStorageId.get().get(storageId);
+        return table == null
+                ? null
+                : getWriter(table).listDeferrableKeys().stream()
+                        .filter(constraint -> constraint.getIndex().storageId() == storageId)
+                        .findFirst()
+                        .orElseThrow();
     }
 }

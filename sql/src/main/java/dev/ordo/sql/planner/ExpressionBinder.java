@@ -137,11 +137,7 @@ final class ExpressionBinder {
             case Expression.ArrayConstructor array -> bindArray(array, null);
             case Expression.Row row -> bindRow(row);
             case Expression.Subscript subscript -> bindSubscript(subscript);
-            case Expression.Slice slice ->
-                Construct.createSlice(
-                        requireArray(bind(slice.operand())),
-                        bindIndex(slice.lower(), Integer.MIN_VALUE),
-                        bindIndex(slice.upper(), Integer.MAX_VALUE));
+            case Expression.Slice slice -> bindSlice(slice);
             case Expression.FieldSelection selection ->
                 selection.field() == null
                         ? bind(selection.operand())
@@ -431,7 +427,23 @@ final class ExpressionBinder {
                 && !operand.getType().isArray()) {
             throw SqlException.unsupported("a multidimensional array");
         }
-        return Construct.createSubscript(requireArray(operand), bindIndex(subscript.index(), 0));
+        return Construct.createSubscript(requireArray(operand), bindElementIndex(operand, subscript.index(), 0));
+    }
+
+    private Scalar bindSlice(Expression.Slice slice) {
+        Scalar array = requireArray(bind(slice.operand()));
+        return Construct.createSlice(
+                array,
+                bindElementIndex(array, slice.lower(), Integer.MIN_VALUE),
+                bindElementIndex(array, slice.upper(), Integer.MAX_VALUE));
+    }
+
+    /** Returns the subscript index of array, counted from 1. */
+    private Scalar bindElementIndex(Scalar array, @Nullable Expression index, long defaultValue) {
+        Scalar value = bindIndex(index, defaultValue);
+        return index != null && binder.variables != null && binder.variables.isZeroBased(array)
+                ? coercions.createOperator("+", value, new Scalar.Constant(Types.INT4, 1L))
+                : value;
     }
 
     /** Returns a copy of container, an array or a jsonb value, in which the member at subscripts is value. */

@@ -247,6 +247,9 @@ final class FunctionBinder {
             throw Binder.createError(
                     SqlState.WRONG_OBJECT_TYPE, "%s is %s procedure", name, isProcedure ? "not a" : "a");
         }
+        if (routine.isTriggerFunction()) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
+        }
         binder.access.checkPrivilege(routine, Privilege.EXECUTE);
         binder.addDependency(routine.oid(), 0);
         binder.callsRoutine = true;

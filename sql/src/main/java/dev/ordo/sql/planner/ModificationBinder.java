@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
@@ -22,6 +23,7 @@ import dev.ordo.sql.executor.Modifications;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,6 +45,9 @@ final class ModificationBinder {
     private final FromBinder.BoundFrom targetFrom;
     private final Source.TableRows rows;
     private final Modifications.Target target;
+
+    /** Those of the statement, and then those of ON CONFLICT DO UPDATE. */
+    private final List<TableTriggers.Selection> statementTriggers = new ArrayList<>();
 
     ModificationBinder(Binder binder, Scope outerScope, QualifiedName tableName, @Nullable String alias) {
         this.binder = binder;
@@ -98,6 +103,7 @@ final class ModificationBinder {
 
     BoundQuery bindInsert(DmlStatement.Insert insert) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
+        TableTriggers.Selection triggers = selectTriggers(TriggerEvent.INSERT, Set.of());
         List<Column> columns = insert.columns().isEmpty() ? table.columns() : getTargetColumns(insert.columns());
         int tableScanCount = binder.tableScanCount;
         BoundQuery input = insert.source() == null
@@ -143,9 +149,21 @@ final class ModificationBinder {
                         target,
                         SourcePlanner.toArray(prepared.getValues()),
                         onConflict,
-                        xmax.getIndex()),
+                        xmax.getIndex(),
+                        triggers),
                 prepared,
                 returning);
+    }
+
+    private TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
+        TableTriggers.Selection triggers = target.writer().selectTriggers(event, columnIndexes);
+        if (triggers != null) {
+            binder.needsSnapshot |= triggers.hasBeforeTriggers();
+            if (triggers.hasStatementTriggers()) {
+                statementTriggers.add(triggers);
+            }
+        }
+        return triggers;
     }
 
     private static boolean isOverridden(Column column, DmlStatement.Overriding overriding) {
@@ -248,6 +266,11 @@ final class ModificationBinder {
 
     private Modifications.ConflictAction bindOnConflict(DmlStatement.OnConflict clause) {
         List<IndexLayout> arbiters = findArbiters(clause);
+        if (arbiters.stream().anyMatch(arbiter -> arbiter.getIndex().isDeferrable())) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "ON CONFLICT does not support deferrable unique constraints as arbiters");
+        }
         if (clause.assignments().isEmpty()) {
             return new Modifications.ConflictAction(arbiters, null, null, 0);
         }
@@ -274,14 +297,17 @@ final class ModificationBinder {
                 : new ExpressionBinder(binder, scope, "WHERE").bindCondition(clause.where(), "WHERE");
         return new Modifications.ConflictAction(
                 arbiters,
-                createAssignments(assignments, List.copyOf(assignments.values())),
+                createAssignments(
+                        assignments,
+                        List.copyOf(assignments.values()),
+                        selectTriggers(TriggerEvent.UPDATE, assignments.keySet())),
                 condition,
                 firstExcludedSlot);
     }
 
     private List<IndexLayout> findArbiters(DmlStatement.OnConflict clause) {
         List<IndexLayout> uniqueIndexes = target.writer().getIndexes().stream()
-                .filter(layout -> layout.getIndex().isUnique())
+                .filter(layout -> layout.getIndex().kind() != Index.Kind.PLAIN)
                 .toList();
         String constraintName = clause.constraintName();
         if (constraintName != null) {
@@ -340,18 +366,21 @@ final class ModificationBinder {
                 .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
                         .bindConjuncts(update.where()));
         Map<Integer, Scalar> assignments = bindAssignments(update.assignments(), from.createScope(outerScope));
+        TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
         List<NamedValue> returning = bindReturning(update.returning(), from.createScope(outerScope));
         BoundQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
         Plan plan = binder.planner.plan(prepared.source());
         return createResult(
                 plan,
-                new Modifications.Update(plan.operator(), target, createAssignments(assignments, prepared.getValues())),
+                new Modifications.Update(
+                        plan.operator(), target, createAssignments(assignments, prepared.getValues(), triggers)),
                 prepared,
                 returning);
     }
 
     BoundQuery bindDelete(DmlStatement.Delete delete) {
         binder.access.checkPrivilege(table, Privilege.DELETE);
+        TableTriggers.Selection triggers = selectTriggers(TriggerEvent.DELETE, Set.of());
         FromBinder.BoundFrom from = joinTarget(delete.using());
         Source source = from.source()
                 .filter(new ExpressionBinder(binder, from.createScope(outerScope), "WHERE")
@@ -359,7 +388,7 @@ final class ModificationBinder {
         List<NamedValue> returning = bindReturning(delete.returning(), from.createScope(outerScope));
         BoundQuery prepared = prepareInput(source, List.of(), readWholeRow(), true);
         Plan plan = binder.planner.plan(prepared.source());
-        return createResult(plan, new Modifications.Delete(plan.operator(), target), prepared, returning);
+        return createResult(plan, new Modifications.Delete(plan.operator(), target, triggers), prepared, returning);
     }
 
     private FromBinder.BoundFrom joinTarget(List<FromItem> items) {
@@ -430,9 +459,12 @@ final class ModificationBinder {
         return Binder.createError(SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", column.name());
     }
 
-    private static Modifications.Assignments createAssignments(Map<Integer, Scalar> assignments, List<Scalar> values) {
+    private static Modifications.Assignments createAssignments(
+            Map<Integer, Scalar> assignments, List<Scalar> values, TableTriggers.@Nullable Selection triggers) {
         return new Modifications.Assignments(
-                assignments.keySet().stream().mapToInt(Integer::intValue).toArray(), SourcePlanner.toArray(values));
+                assignments.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                SourcePlanner.toArray(values),
+                triggers);
     }
 
     /** Binds RETURNING, the last clause that can read the target's columns. */
@@ -475,8 +507,12 @@ final class ModificationBinder {
         if (operator instanceof Modifications.Insert insert) {
             outputs.set(insert.xmaxSlot());
         }
+        Operator root = operator;
+        for (TableTriggers.Selection triggers : statementTriggers.reversed()) {
+            root = new Modifications.StatementTriggers(root, triggers);
+        }
         return new BoundQuery(
-                new Source.Planned(input.withOperator(operator), prepared.source(), prepared.getValues(), outputs),
+                new Source.Planned(input.withOperator(root), prepared.source(), prepared.getValues(), outputs),
                 returning);
     }
 }

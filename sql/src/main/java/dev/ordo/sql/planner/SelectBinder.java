@@ -308,6 +308,7 @@ final class SelectBinder {
             Index primaryKey = rows == null ? null : rows.table.findPrimaryKey();
             if (rows != null
                     && primaryKey != null
+                    && primaryKey.isUnique()
                     && primaryKey.getColumnIds().stream()
                             .noneMatch(id -> slots.get(rows.firstSlot + rows.table.getColumnIndex(id)))) {
                 if (binder.isInStatementText()

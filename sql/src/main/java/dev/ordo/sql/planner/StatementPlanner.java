@@ -3,6 +3,7 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
@@ -20,10 +21,9 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.CopyInserter;
 import dev.ordo.sql.executor.DmlPlan;
 import dev.ordo.sql.executor.Execution;
-import dev.ordo.sql.executor.ForeignKeyLink;
-import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
@@ -32,6 +32,7 @@ import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement. An instance serves one call. */
@@ -188,12 +189,13 @@ public final class StatementPlanner {
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
-    public RowInserter openInserter(QualifiedName tableName, List<String> columnNames, Execution execution) {
-        return openInserter(ModificationBinder.getTable(binder, tableName), columnNames, execution);
+    public RowInserter openInserter(
+            QualifiedName tableName, List<String> columnNames, boolean firesTriggers, Execution execution) {
+        return openInserter(ModificationBinder.getTable(binder, tableName), columnNames, firesTriggers, execution);
     }
 
     /** As the other overload, for a table whose storage may differ from the catalog's. */
-    public RowInserter openInserter(Table table, List<String> columnNames, Execution execution) {
+    public RowInserter openInserter(Table table, List<String> columnNames, boolean firesTriggers, Execution execution) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
@@ -210,39 +212,12 @@ public final class StatementPlanner {
                 table.storageId() == binder.catalog.getTable(table.oid()).storageId()
                         ? binder.environment.getWriter(table)
                         : TableCompiler.compileWriter(binder.environment, table, false);
-        return new RowInserter() {
-            @Override
-            public List<ResultColumn> getColumns() {
-                return columns.stream()
-                        .map(column -> new ResultColumn(column.name(), column.type(), table.oid(), column.id()))
-                        .toList();
-            }
-
-            @Override
-            public int getTableOid() {
-                return table.oid();
-            }
-
-            @Override
-            public boolean hasSideEffects() {
-                return binder.callsVolatileRoutine;
-            }
-
-            @Override
-            public void insertRow(@Nullable Object[] inputValues) {
-                execution.chargeRows(1);
-                Frame input = Frame.forRow(execution, inputValues);
-                @Nullable Object[] row = new Object[values.size()];
-                for (int i = 0; i < row.length; i++) {
-                    row[i] = values.get(i).evaluate(input);
-                }
-                writer.insertRow(writer.completeRow(row, execution));
-            }
-
-            @Override
-            public void finish() {
-                ForeignKeyLink.processEvents(execution);
-            }
-        };
+        return new CopyInserter(
+                writer,
+                columns,
+                SourcePlanner.toArray(values),
+                binder.callsVolatileRoutine,
+                firesTriggers ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
+                execution);
     }
 }

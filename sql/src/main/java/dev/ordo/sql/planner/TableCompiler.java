@@ -32,8 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class TableCompiler {
     private TableCompiler() {}
 
-    /** Creates the writer of table, which need not be in the catalog unless it enforces foreign keys. */
-    public static TableWriter compileWriter(Environment environment, Table table, boolean enforcesForeignKeys) {
+    /**
+     * Creates the writer of table.
+     *
+     * @param isForStatements false for a writer that fills new storage. Its table need not be in the catalog; it has no
+     *     foreign keys or triggers, and checks deferrable keys at once
+     */
+    public static TableWriter compileWriter(Environment environment, Table table, boolean isForStatements) {
         Catalog catalog = environment.getCatalog();
         Binder binder = createBinder(environment, table);
         Source.TableRows rows = new Source.TableRows(table, table.name(), binder);
@@ -55,7 +60,7 @@ public final class TableCompiler {
         }
         List<ForeignKeyLink> outgoingKeys = new ArrayList<>();
         List<ForeignKeyLink> incomingKeys = new ArrayList<>();
-        if (enforcesForeignKeys) {
+        if (isForStatements) {
             table.foreignKeys()
                     .forEach(key -> outgoingKeys.add(
                             new ForeignKeyLink(catalog, key, table, catalog.getTable(key.referencedTableOid()))));
@@ -63,7 +68,16 @@ public final class TableCompiler {
                     .forEach(key -> incomingKeys.add(
                             new ForeignKeyLink(catalog, key, catalog.getTable(key.tableOid()), table)));
         }
-        return new TableWriter(catalog, layout, indexes, checks, generations, outgoingKeys, incomingKeys);
+        return new TableWriter(
+                catalog,
+                layout,
+                indexes,
+                checks,
+                generations,
+                outgoingKeys,
+                incomingKeys,
+                isForStatements ? TriggerCompiler.compileTriggers(environment, table) : null,
+                isForStatements);
     }
 
     private static IndexLayout compileIndex(Binder binder, Source.TableRows rows, TableLayout layout, Index index) {
@@ -88,8 +102,10 @@ public final class TableCompiler {
                 catalog.getRole(execution.getRoleName()),
                 table == null ? execution.getExpandedSearchPath() : getSearchPath(catalog, table),
                 List.of(),
-                null);
-        Scope scope = table == null || kind == DdlSupport.ExpressionKind.DEFAULT
+                table != null && kind == DdlSupport.ExpressionKind.TRIGGER_CONDITION
+                        ? TriggerCompiler.createVariables(table)
+                        : null);
+        Scope scope = table == null || kind == DdlSupport.ExpressionKind.DEFAULT || binder.variables != null
                 ? Scope.EMPTY
                 : createScope(new Source.TableRows(table, table.name(), binder));
         Scalar bound = new ExpressionBinder(binder, scope, "a table definition").bind(expression);
@@ -99,7 +115,7 @@ public final class TableCompiler {
         if (!binder.subqueries.isEmpty()) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "cannot use subquery in a default, check, generation or index expression");
+                    "cannot use subquery in a default, check, generation, index expression or trigger condition");
         }
         if (kind == DdlSupport.ExpressionKind.IMMUTABLE && !binder.isImmutable) {
             throw new SqlException(
@@ -187,13 +203,13 @@ public final class TableCompiler {
         return new Scope(null, List.of(new Scope.RangeVariable(rows.table.name(), rows.columns)), rows.columns);
     }
 
-    private static Binder createBinder(Environment environment, Table table) {
+    static Binder createBinder(Environment environment, Table table) {
         return new Binder(
                 environment, environment.getCatalog().getRole(table.header().ownerOid()), List.of(), List.of(), null);
     }
 
     /** Returns the search path of the expressions in table, which must not depend on a session. */
-    private static List<String> getSearchPath(Catalog catalog, Table table) {
+    static List<String> getSearchPath(Catalog catalog, Table table) {
         return List.of(catalog.getSchema(table.schemaOid()).name(), "public");
     }
 }

@@ -17,4 +17,9 @@ public interface Variables {
     Scalar findVariable(@Nullable String qualifier, String name);
 
     Precedence getPrecedence();
+
+    /** Returns whether value is the array TG_ARGV, whose first subscript is 0. */
+    default boolean isZeroBased(Scalar value) {
+        return false;
+    }
 }

@@ -93,6 +93,11 @@ final class CommandParser {
 
     private Step parseResult(boolean hasExpression) {
         EmbeddedSql value = hasExpression ? fragments.parseExpression() : null;
+        TriggerVariables trigger = compilation.triggerVariables;
+        if (trigger != null && value != null) {
+            return Step.of(activation ->
+                    activation.addResult(trigger.convertResult(value.evaluate(activation), activation.execution)));
+        }
         return Step.of(activation -> activation.addResult(
                 value == null ? activation.collectOutputs() : value.evaluateAs(activation.resultType, activation)));
     }

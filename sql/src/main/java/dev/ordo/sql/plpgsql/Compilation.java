@@ -36,6 +36,10 @@ final class Compilation {
     /** The index of FOUND, or -1 in a SQL function. */
     int foundIndex = -1;
 
+    /** Null unless the routine is a trigger function. */
+    @Nullable
+    TriggerVariables triggerVariables;
+
     boolean hasDynamicRecord;
     Variables.Precedence precedence = Variables.Precedence.ERROR;
     private int nestingDepth;
@@ -67,7 +71,13 @@ final class Compilation {
     /** Returns statement, bound to the variables that are now in scope. */
     EmbeddedSql embed(Statement statement) {
         return new EmbeddedSql(
-                statement, this, lastVariable, List.of(routine == null ? this : routine.oid(), statementCount++));
+                statement,
+                this,
+                lastVariable,
+                List.of(
+                        routine == null ? this : routine.oid(),
+                        triggerVariables == null ? 0 : triggerVariables.tableOid,
+                        statementCount++));
     }
 
     /** Returns the stack that the most deeply nested statement uses, in levels of {@link Execution#MAX_DEPTH}. */

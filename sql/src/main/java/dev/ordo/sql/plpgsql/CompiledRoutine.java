@@ -1,11 +1,15 @@
 package dev.ordo.sql.plpgsql;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.TriggerCall;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
@@ -29,7 +33,8 @@ public final class CompiledRoutine {
     private final List<Variable> inputs = new ArrayList<>();
     private final List<Variable> outputs = new ArrayList<>();
 
-    public CompiledRoutine(Routine routine, Catalog catalog, PlanFactory planFactory) {
+    /** @param triggerTable the table whose trigger calls routine, if any */
+    public CompiledRoutine(Routine routine, @Nullable Table triggerTable, Catalog catalog, PlanFactory planFactory) {
         this.routine = routine;
         // Declarations must not depend on the search path of the first caller.
         List<String> searchPath = Objects.requireNonNullElse(
@@ -51,13 +56,17 @@ public final class CompiledRoutine {
                 }
             }
         }
+        if (routine.isTriggerFunction()) {
+            compilation.triggerVariables = new TriggerVariables(compilation, routine, triggerTable);
+            inputs.addAll(compilation.triggerVariables.getVariables());
+        }
         this.body = isSql ? compileSql() : new BlockParser(compilation, routine.body()).parseBody();
     }
 
     /** Raises the errors of routine's body, except for objects that a restore may create later. */
     public static void validate(Routine routine, Catalog catalog, PlanFactory planFactory) {
         try {
-            var _ = new CompiledRoutine(routine, catalog, planFactory);
+            var _ = new CompiledRoutine(routine, null, catalog, planFactory);
         } catch (SqlException e) {
             if (e.state() != SqlState.UNDEFINED_TABLE && e.state() != SqlState.UNDEFINED_OBJECT) {
                 throw e.withPosition(0);
@@ -125,6 +134,11 @@ public final class CompiledRoutine {
         } catch (SqlException e) {
             throw addContext(e, "function " + routine.name());
         }
+    }
+
+    /** Calls a trigger function, and returns its record or null. */
+    public @Nullable Object callTrigger(TriggerCall call, Execution execution) {
+        return call(requireNonNull(compilation.triggerVariables).rowType, TriggerVariables.listValues(call), execution);
     }
 
     private @Nullable Object run(SqlType resultType, @Nullable Object[] arguments, Execution execution) {

@@ -121,6 +121,11 @@ final class EmbeddedSql {
         }
 
         @Override
+        public boolean isZeroBased(Scalar value) {
+            return compilation.triggerVariables != null && compilation.triggerVariables.isArgumentArray(value);
+        }
+
+        @Override
         public Precedence getPrecedence() {
             return compilation.precedence;
         }

@@ -110,10 +110,12 @@ final class FragmentParser {
             tokens.expect("]");
         }
         SubscriptAssignments.checkSubscriptCount(variable.type(), subscripts.size());
-        return new Target(
-                variable,
-                variable.type().kind() == TypeKind.RECORD && tokens.accept(".") ? tokens.expectLabel() : null,
-                subscripts);
+        String fieldName =
+                variable.type().kind() == TypeKind.RECORD && tokens.accept(".") ? tokens.expectLabel() : null;
+        if (tokens.isAt("[")) {
+            throw tokens.createUnsupportedError("assigning to a subscript of a record's field");
+        }
+        return new Target(variable, fieldName, subscripts);
     }
 
     /** Parses a type name, {@code name%TYPE} or {@code relation%ROWTYPE}. */

@@ -31,11 +31,11 @@ final class ConstraintCatalogs {
                 .add("indrelid oid", entry -> entry.table().oid())
                 .add("indnatts int2", entry -> entry.index().keys().size())
                 .add("indnkeyatts int2", entry -> entry.index().keys().size())
-                .add("indisunique bool", entry -> entry.index().isUnique())
+                .add("indisunique bool", entry -> entry.index().kind() != Index.Kind.PLAIN)
                 .addConstants("indnullsnotdistinct bool", false)
                 .add("indisprimary bool", entry -> entry.index().kind() == Index.Kind.PRIMARY_KEY)
                 .addConstants("indisexclusion bool", false)
-                .addConstants("indimmediate bool", true)
+                .add("indimmediate bool", entry -> !entry.index().isDeferrable())
                 .addConstants("indisclustered bool", false)
                 .add("indisvalid bool", entry -> entry.index().isReadable())
                 .addConstants("indcheckxmin bool", false)
@@ -84,10 +84,6 @@ final class ConstraintCatalogs {
                 .build();
     }
 
-    static Deferrability getDeferrability(ConstraintEntry entry) {
-        return entry.member() instanceof ForeignKey key ? key.deferrability() : Deferrability.NOT_DEFERRABLE;
-    }
-
     private static SystemRelation createConstraint() {
         return inPgCatalog(SystemOids.PG_CONSTRAINT, "pg_constraint", CatalogEntries::listConstraints)
                 .add("oid oid", entry -> entry.member().oid())
@@ -98,8 +94,8 @@ final class ConstraintCatalogs {
                     case CheckConstraint _ -> 'c';
                     case ForeignKey _ -> 'f';
                 })
-                .add("condeferrable bool", entry -> getDeferrability(entry) != Deferrability.NOT_DEFERRABLE)
-                .add("condeferred bool", entry -> getDeferrability(entry) == Deferrability.INITIALLY_DEFERRED)
+                .add("condeferrable bool", entry -> entry.member().isDeferrable())
+                .add("condeferred bool", entry -> entry.member().deferrability() == Deferrability.INITIALLY_DEFERRED)
                 .add("convalidated bool", entry -> entry.member().isComplete())
                 .add("conrelid oid", entry -> entry.table().oid())
                 .addConstants("contypid oid", 0)

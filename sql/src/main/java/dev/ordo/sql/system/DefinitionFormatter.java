@@ -1,6 +1,7 @@
 package dev.ordo.sql.system;
 
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SourceExpression;
@@ -16,6 +17,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
@@ -135,7 +137,7 @@ final class DefinitionFormatter {
         Index index = entry.index();
         return "CREATE %sINDEX %s ON %s USING btree (%s)%s"
                 .formatted(
-                        index.isUnique() ? "UNIQUE " : "",
+                        index.kind() != Index.Kind.PLAIN ? "UNIQUE " : "",
                         Identifiers.quote(index.name()),
                         isPretty
                                 ? names.format(entry.table())
@@ -167,7 +169,8 @@ final class DefinitionFormatter {
 
     String formatConstraint(Table table, TableMember member, boolean isPretty) {
         String definition = switch (member) {
-            case Index index -> formatKeyKind(index) + " " + formatColumns(table, index.getColumnIds());
+            case Index index ->
+                formatKeyKind(index) + " " + formatColumns(table, index.getColumnIds()) + formatDeferrability(index);
             case CheckConstraint check -> "CHECK (" + formatCondition(check.condition(), isPretty) + ")";
             case ForeignKey key -> formatForeignKey(table, key);
         };
@@ -181,17 +184,50 @@ final class DefinitionFormatter {
                 + (key.matchFull() ? " MATCH FULL" : "")
                 + (key.onUpdate() == ReferentialAction.NO_ACTION ? "" : " ON UPDATE " + formatAction(key.onUpdate()))
                 + (key.onDelete() == ReferentialAction.NO_ACTION ? "" : " ON DELETE " + formatAction(key.onDelete()))
-                + switch (key.deferrability()) {
-                    case NOT_DEFERRABLE -> "";
-                    case INITIALLY_IMMEDIATE -> " DEFERRABLE";
-                    case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
-                };
+                + formatDeferrability(key);
+    }
+
+    private static String formatDeferrability(TableMember constraint) {
+        return switch (constraint.deferrability()) {
+            case NOT_DEFERRABLE -> "";
+            case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+            case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+        };
     }
 
     private static String formatColumns(Table table, List<Integer> columnIds) {
         return "("
                 + joinIdentifiers(
                         columnIds.stream().map(id -> table.getColumn(id).name()).toList()) + ")";
+    }
+
+    String formatTrigger(Table table, Trigger trigger, boolean isPretty) {
+        List<String> columnNames = trigger.columnIds().stream()
+                .map(id -> table.getColumn(id).name())
+                .toList();
+        return "CREATE TRIGGER %s %s %s ON %s FOR EACH %s %s%s"
+                .formatted(
+                        Identifiers.quote(trigger.name()),
+                        trigger.timing(),
+                        trigger.events().stream()
+                                .map(event -> event
+                                        + (event == TriggerEvent.UPDATE && !columnNames.isEmpty()
+                                                ? " OF " + joinIdentifiers(columnNames)
+                                                : ""))
+                                .collect(Collectors.joining(" OR ")),
+                        isPretty ? names.format(table) : Identifiers.quote(catalog.getQualifiedName(table)),
+                        trigger.isForEachRow() ? "ROW" : "STATEMENT",
+                        trigger.condition() == null
+                                ? ""
+                                : "WHEN (" + formatCondition(trigger.condition(), isPretty) + ") ",
+                        formatTriggerAction(trigger));
+    }
+
+    String formatTriggerAction(Trigger trigger) {
+        return "EXECUTE FUNCTION " + names.format(catalog.getObject(trigger.routineOid(), Routine.class))
+                + trigger.arguments().stream()
+                        .map(Identifiers::quoteLiteral)
+                        .collect(Collectors.joining(", ", "(", ")"));
     }
 
     String formatArguments(Routine routine, boolean withDefaults) {

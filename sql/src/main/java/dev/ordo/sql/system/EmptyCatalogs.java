@@ -96,10 +96,6 @@ final class EmptyCatalogs {
                 create(3381, "pg_statistic_ext", """
                         oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4,
                         stxkeys int2vector, stxkind _char, stxexprs pg_node_tree"""),
-                create(2620, "pg_trigger", """
-                        oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char,
-                        tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid, tgdeferrable bool,
-                        tginitdeferred bool"""),
                 create(
                         12_008,
                         "pg_matviews",
@@ -117,11 +113,7 @@ final class EmptyCatalogs {
                         13_032,
                         "attributes",
                         "attribute_name name, ordinal_position int4, attribute_default varchar, is_nullable varchar, "
-                                + "attribute_udt_schema name, attribute_udt_name name, " + TYPE_COLUMNS),
-                createInInformationSchema(13_020, "triggers", """
-                                trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar,
-                                event_object_catalog name, event_object_schema name, event_object_table name,
-                                action_statement varchar, action_timing varchar"""));
+                                + "attribute_udt_schema name, attribute_udt_name name, " + TYPE_COLUMNS));
     }
 
     private static SystemRelation create(int oid, String name, String columns) {

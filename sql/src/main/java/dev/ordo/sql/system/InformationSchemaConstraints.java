@@ -66,12 +66,10 @@ final class InformationSchemaConstraints {
                 })
                 .add(
                         "is_deferrable varchar",
-                        entry -> formatYesOrNo(
-                                ConstraintCatalogs.getDeferrability(entry) != Deferrability.NOT_DEFERRABLE))
+                        entry -> formatYesOrNo(entry.member().isDeferrable()))
                 .add(
                         "initially_deferred varchar",
-                        entry -> formatYesOrNo(
-                                ConstraintCatalogs.getDeferrability(entry) == Deferrability.INITIALLY_DEFERRED))
+                        entry -> formatYesOrNo(entry.member().deferrability() == Deferrability.INITIALLY_DEFERRED))
                 .addConstants("enforced varchar", "YES")
                 .add(
                         "nulls_distinct varchar",

@@ -73,7 +73,8 @@ final class RelationCatalogs {
     /** PostgreSQL implements foreign keys as triggers, and psql shows them only for a table with triggers. */
     private static boolean hasTriggers(Catalog catalog, @Nullable Table table) {
         return table != null
-                && (!table.foreignKeys().isEmpty()
+                && (!table.triggers().isEmpty()
+                        || !table.foreignKeys().isEmpty()
                         || !catalog.getReferencingKeys(table.oid()).isEmpty());
     }
 

@@ -22,6 +22,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.catalog.TableTrigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -174,6 +175,7 @@ public final class SystemFunctions {
                 BOOL,
                 TEXT,
                 call -> call.getFormatter().formatExpressionList(call.getText(0), call.getFlag()));
+        functions.addWithOptional("pg_get_triggerdef", List.of(OID), BOOL, TEXT, SystemFunctions::formatTrigger);
         functions.addWithOptional("pg_get_constraintdef", List.of(OID), BOOL, TEXT, SystemFunctions::formatConstraint);
         functions.add("pg_get_indexdef", List.of(OID), TEXT, call -> formatIndex(call, 0));
         functions.add("pg_get_indexdef", List.of(OID, INT4, BOOL), TEXT, call -> formatIndex(call, call.getInt(1)));
@@ -212,6 +214,11 @@ public final class SystemFunctions {
         return call.getCatalog().findObject(oid) instanceof View view
                 ? call.getFormatter().formatView(view)
                 : null;
+    }
+
+    private static @Nullable String formatTrigger(Call call) {
+        TableTrigger entry = TriggerCatalogs.findTrigger(call.getCatalog(), call.getInt(0));
+        return entry == null ? null : call.getFormatter().formatTrigger(entry.table(), entry.trigger(), call.getFlag());
     }
 
     private static @Nullable String formatConstraint(Call call) {
@@ -314,11 +321,7 @@ public final class SystemFunctions {
     private static void addAbsentFeatureFunctions(FunctionList functions) {
         Function<Call, @Nullable Object> returnNull = _ -> null;
         for (String name : List.of(
-                "pg_get_triggerdef",
-                "pg_get_ruledef",
-                "pg_get_partkeydef",
-                "pg_get_statisticsobjdef_columns",
-                "pg_get_function_sqlbody")) {
+                "pg_get_ruledef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns", "pg_get_function_sqlbody")) {
             functions.addWithOptional(name, List.of(OID), BOOL, TEXT, returnNull);
         }
 

@@ -27,10 +27,11 @@ final class SystemOids {
     static final int PG_CONSTRAINT = 2606;
     static final int PG_NAMESPACE = 2615;
     static final int PG_PUBLICATION = 6104;
+    static final int PG_TRIGGER = 2620;
 
     private SystemOids() {}
 
-    /** Returns the oid of the system table that lists the object, index or constraint with {@code oid}. */
+    /** Returns the oid of the system table that lists the object, index, trigger or constraint with {@code oid}. */
     static int getClassOid(Catalog catalog, int oid) {
         return switch (catalog.findObject(oid)) {
             case Relation _ -> PG_CLASS;
@@ -39,7 +40,10 @@ final class SystemOids {
             case Schema _ -> PG_NAMESPACE;
             case Role _ -> PG_AUTHID;
             case Publication _ -> PG_PUBLICATION;
-            case null, default -> catalog.findIndex(oid) != null ? PG_CLASS : PG_CONSTRAINT;
+            case null, default ->
+                catalog.findIndex(oid) != null
+                        ? PG_CLASS
+                        : TriggerCatalogs.findTrigger(catalog, oid) != null ? PG_TRIGGER : PG_CONSTRAINT;
         };
     }
 }

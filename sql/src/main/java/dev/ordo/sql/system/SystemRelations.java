@@ -9,6 +9,7 @@ public final class SystemRelations {
     public static final List<SystemRelation> ALL = Stream.of(
                     RelationCatalogs.createAll(),
                     ConstraintCatalogs.createAll(),
+                    TriggerCatalogs.createAll(),
                     DependencyCatalogs.createAll(),
                     TypeCatalogs.createAll(),
                     ClusterCatalogs.createAll(),

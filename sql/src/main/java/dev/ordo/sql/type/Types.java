@@ -60,6 +60,7 @@ public final class Types {
     public static final SqlType RECORD = define(2249, 2287, "record", TypeKind.RECORD, 'P', -1);
 
     public static final SqlType VOID = definePseudo(2278, "void");
+    public static final SqlType TRIGGER = definePseudo(2279, "trigger");
     public static final SqlType ANY = definePseudo(2276, "any");
     public static final SqlType ANYELEMENT = definePseudo(2283, "anyelement");
     public static final SqlType ANYARRAY = definePseudo(2277, "anyarray");

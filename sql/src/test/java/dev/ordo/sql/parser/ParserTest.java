@@ -109,7 +109,7 @@ class ParserTest {
             SELECT 1a | 42601 | 8 | trailing junk
             SELECT E'\\xff' | 22021 | 8 | invalid byte sequence
             SELECT $0 | 42P02 | 8 | $0
-            CREATE TRIGGER t AFTER INSERT ON u | 0A000 | 8 | CREATE TRIGGER
+            CREATE EVENT TRIGGER t ON sql_drop | 0A000 | 8 | CREATE EVENT TRIGGER
             CREATE MATERIALIZED VIEW v AS SELECT 1 | 0A000 | 8 | CREATE MATERIALIZED VIEW
             MERGE INTO t | 0A000 | 1 | MERGE
             SELECT 1 GROUP BY ROLLUP (a) | 0A000 | 19 | ROLLUP

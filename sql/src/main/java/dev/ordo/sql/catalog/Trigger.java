@@ -1,0 +1,63 @@
+package dev.ordo.sql.catalog;
+
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A trigger. It has an oid, but is stored as a part of its table.
+ *
+ * @param columnIds the columns of UPDATE OF; empty if every UPDATE fires it
+ * @param condition that of WHEN, in which a column is qualified by {@code old} or {@code new}
+ */
+public record Trigger(
+        int oid,
+        String name,
+        TriggerTiming timing,
+        List<TriggerEvent> events,
+        List<Integer> columnIds,
+        boolean isForEachRow,
+        @Nullable SourceExpression condition,
+        int routineOid,
+        List<String> arguments,
+        boolean isEnabled) {
+    /** Returns whether UPDATE OF or the condition names {@code column}. */
+    public boolean usesColumn(Column column) {
+        return columnIds.contains(column.id())
+                || (condition != null
+                        && SyntaxTrees.findAll(condition, Expression.ColumnReference.class).stream()
+                                .anyMatch(reference -> reference.table() != null
+                                        && reference.name().equals(column.name())));
+    }
+
+    public Trigger withName(String newName) {
+        return copy(newName, condition, isEnabled);
+    }
+
+    public Trigger withEnabled(boolean newIsEnabled) {
+        return copy(name, condition, newIsEnabled);
+    }
+
+    Trigger mapCondition(UnaryOperator<SourceExpression> mapper) {
+        return condition == null ? this : copy(name, mapper.apply(condition), isEnabled);
+    }
+
+    private Trigger copy(String newName, @Nullable SourceExpression newCondition, boolean newIsEnabled) {
+        return new Trigger(
+                oid,
+                newName,
+                timing,
+                events,
+                columnIds,
+                isForEachRow,
+                newCondition,
+                routineOid,
+                arguments,
+                newIsEnabled);
+    }
+}

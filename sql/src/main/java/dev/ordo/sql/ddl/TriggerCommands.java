@@ -1,0 +1,182 @@
+package dev.ordo.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.DdlSupport.ExpressionKind;
+import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.ObjectName;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.catalog.Privilege;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.Trigger;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, renames, enables and disables triggers. */
+final class TriggerCommands {
+    private static final int MIN_CLUSTER_VERSION = 3;
+
+    private final DdlContext context;
+
+    TriggerCommands(DdlContext context) {
+        this.context = context;
+    }
+
+    void createTrigger(DdlStatement.CreateTrigger statement) {
+        context.requireClusterVersion(MIN_CLUSTER_VERSION, "triggers");
+        if (context.getRelation(statement.table()) instanceof View) {
+            throw SqlException.unsupported("a trigger on the view \"" + statement.table() + "\"");
+        }
+        context.access.checkPrivilege(context.getTable(statement.table()), Privilege.TRIGGER);
+        Table table = new SchemaChangeCommands(context).requireNoChange(context.getTable(statement.table()));
+        if (statement.isForEachRow() && statement.events().contains(TriggerEvent.TRUNCATE)) {
+            throw SqlException.unsupported("a TRUNCATE trigger FOR EACH ROW");
+        }
+        SourceExpression condition = prepareCondition(table, statement);
+        Routine function = getFunction(statement.function());
+        Trigger existing = table.findTrigger(statement.name());
+        if (existing != null) {
+            if (!statement.orReplace()) {
+                throw createDuplicateError(table, statement.name());
+            }
+            context.access.checkOwner(table);
+        }
+        List<Integer> columnIds = statement.columns().stream()
+                .map(name -> table.getColumn(name).id())
+                .toList();
+        if (Set.copyOf(columnIds).size() < columnIds.size()) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_COLUMN, "a column appears twice in UPDATE OF " + statement.columns());
+        }
+        context.editor.put(table.withTrigger(new Trigger(
+                existing != null ? existing.oid() : context.editor.allocateOid(),
+                statement.name(),
+                statement.timing(),
+                statement.events(),
+                columnIds,
+                statement.isForEachRow(),
+                condition,
+                function.oid(),
+                statement.arguments(),
+                true)));
+    }
+
+    private Routine getFunction(QualifiedName name) {
+        Routine function = (Routine) requireNonNull(new ObjectResolver(context)
+                .findObject(new ObjectName(ObjectName.Kind.ROUTINE, name, null, List.of()), false));
+        context.access.checkPrivilege(context.getCatalog().getSchema(function.schemaOid()), Privilege.USAGE);
+        context.access.checkPrivilege(function, Privilege.EXECUTE);
+        if (!function.isTriggerFunction()) {
+            throw new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION, "function " + name + " must return type trigger");
+        }
+        return function;
+    }
+
+    /** Checks the definition of a function that returns {@code trigger}. */
+    void checkFunction(Routine function) {
+        context.requireClusterVersion(MIN_CLUSTER_VERSION, "trigger functions");
+        if (function.language() != Routine.Language.PLPGSQL
+                || !function.parameters().isEmpty()
+                || function.returnsSet()) {
+            throw new SqlException(
+                            SqlState.INVALID_FUNCTION_DEFINITION,
+                            "a trigger function must be in PL/pgSQL, without parameters or SETOF")
+                    .withHint("The arguments of the trigger are in TG_NARGS and TG_ARGV.");
+        }
+    }
+
+    private @Nullable SourceExpression prepareCondition(Table table, DdlStatement.CreateTrigger statement) {
+        if (statement.condition() == null) {
+            return null;
+        }
+        SourceExpression condition =
+                context.prepareForStorage(table, statement.condition(), ExpressionKind.TRIGGER_CONDITION, Types.BOOL);
+        // The dependency on a column is found by its qualified name.
+        if (!SyntaxTrees.findAll(condition, Expression.FieldSelection.class).isEmpty()) {
+            throw SqlException.unsupported("a field selection in a trigger's WHEN condition")
+                    .withHint("Write NEW.name or OLD.name.");
+        }
+        SyntaxTrees.findAll(condition, Expression.Star.class)
+                .forEach(star -> checkRecordExists(star.table(), statement));
+        SyntaxTrees.findAll(condition, Expression.ColumnReference.class)
+                .forEach(column ->
+                        checkRecordExists(Objects.requireNonNullElse(column.table(), column.name()), statement));
+        return condition;
+    }
+
+    private static void checkRecordExists(@Nullable String recordName, DdlStatement.CreateTrigger statement) {
+        boolean isOld = "old".equals(recordName);
+        TriggerEvent eventWithoutRecord = isOld ? TriggerEvent.INSERT : TriggerEvent.DELETE;
+        if (!statement.isForEachRow() || statement.events().contains(eventWithoutRecord)) {
+            throw new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "%s trigger's WHEN condition cannot reference %s values"
+                            .formatted(
+                                    statement.isForEachRow() ? eventWithoutRecord : "statement",
+                                    isOld ? "OLD" : "NEW"));
+        }
+    }
+
+    /** Renames a column in the stored condition of a trigger. */
+    static SourceExpression renameColumn(SourceExpression condition, String name, String newName) {
+        TextEditor editor = new TextEditor(condition.text());
+        for (Expression.ColumnReference column : SyntaxTrees.findAll(condition, Expression.ColumnReference.class)) {
+            if (column.table() != null) {
+                editor.replaceName(
+                        column.position(),
+                        column.table() + "." + Identifiers.quote(column.name().equals(name) ? newName : column.name()));
+            }
+        }
+        return Parser.parseExpression(editor.getText());
+    }
+
+    void renameTrigger(Table table, Trigger trigger, String newName) {
+        if (table.findTrigger(newName) != null && !trigger.name().equals(newName)) {
+            throw createDuplicateError(table, newName);
+        }
+        context.editor.put(table.withTrigger(trigger.withName(newName)));
+    }
+
+    void setEnabled(Table table, AlterTableAction.SetTriggersEnabled action) {
+        if (action.includesForeignKeys()
+                && !action.isEnabled()
+                && !(table.foreignKeys().isEmpty()
+                        && context.getCatalog().getReferencingKeys(table.oid()).isEmpty())) {
+            throw SqlException.unsupported("suspending the foreign keys of table \"" + table.name() + "\"")
+                    .withHint("DISABLE TRIGGER USER suspends the triggers alone.");
+        }
+        if (action.name() != null && table.findTrigger(action.name()) == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, describe(table, action.name()) + " does not exist");
+        }
+        for (Trigger trigger : table.triggers()) {
+            if (action.name() == null || action.name().equals(trigger.name())) {
+                context.editor.put(context.getTable(table.oid()).withTrigger(trigger.withEnabled(action.isEnabled())));
+            }
+        }
+    }
+
+    static String describe(Relation table, String triggerName) {
+        return "trigger \"%s\" for table \"%s\"".formatted(triggerName, table.name());
+    }
+
+    private static SqlException createDuplicateError(Table table, String triggerName) {
+        return new SqlException(SqlState.DUPLICATE_OBJECT, describe(table, triggerName) + " already exists");
+    }
+}

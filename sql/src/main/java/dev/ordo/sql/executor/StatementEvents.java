@@ -1,0 +1,74 @@
+package dev.ordo.sql.executor;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work that a statement does when it ends, in the order of its rows: foreign keys, deferrable keys and AFTER
+ * triggers. The statements of referential actions add to the events of the statement that caused them.
+ */
+public final class StatementEvents {
+    /** One check, referential action or call of a trigger. */
+    @FunctionalInterface
+    interface Event {
+        void process(Execution execution);
+    }
+
+    private final Deque<Event> events = new ArrayDeque<>();
+
+    /** By table and kind of statement: how often such a statement has begun or ended. */
+    private @Nullable Multiset<Object> boundaryCounts;
+
+    /** The size of the events that have been added while the current one is processed. */
+    private long addedByteCount;
+
+    private StatementEvents() {}
+
+    /** Returns the events of the innermost running statement. */
+    static StatementEvents of(Execution execution) {
+        if (execution.events == null) {
+            execution.events = new StatementEvents();
+        }
+        return execution.events;
+    }
+
+    /** Returns whether the running statement has events. */
+    public static boolean hasPending(Execution execution) {
+        return execution.events != null && !execution.events.events.isEmpty();
+    }
+
+    /** Processes the events of the statement that has just ended, and those that their actions cause. */
+    public static void processAll(Execution execution) {
+        StatementEvents pending = execution.events;
+        while (pending != null && !pending.events.isEmpty()) {
+            pending.addedByteCount = 0;
+            pending.events.removeFirst().process(execution);
+            // The statement of a referential action releases all that it has charged, but its events remain.
+            execution.chargeMemory(pending.addedByteCount);
+        }
+    }
+
+    void addEvent(Event event) {
+        events.addLast(event);
+    }
+
+    /** Adds event, and charges byteCount to the statement until it is processed. */
+    void addEvent(long byteCount, Execution execution, Event event) {
+        execution.chargeMemory(byteCount);
+        addedByteCount += byteCount;
+        events.addLast(_ -> {
+            event.process(execution);
+            execution.chargeMemory(-byteCount);
+        });
+    }
+
+    Multiset<Object> getBoundaryCounts() {
+        if (boundaryCounts == null) {
+            boundaryCounts = HashMultiset.create();
+        }
+        return boundaryCounts;
+    }
+}

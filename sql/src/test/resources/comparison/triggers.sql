@@ -1,0 +1,252 @@
+CREATE TABLE calls (n serial PRIMARY KEY, line text)
+CREATE FUNCTION take_calls() RETURNS SETOF text LANGUAGE sql AS $$
+  WITH taken AS (DELETE FROM calls RETURNING *) SELECT line FROM taken ORDER BY n $$
+CREATE FUNCTION log_call() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO calls (line) VALUES (concat_ws(' ', TG_NAME, TG_TABLE_NAME, TG_OP, OLD, NEW));
+  RETURN COALESCE(NEW, OLD); END $$
+CREATE TABLE t (id int PRIMARY KEY, a int DEFAULT 7, b varchar(3), g int GENERATED ALWAYS AS (a * 2) STORED)
+CREATE TRIGGER br BEFORE INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION log_call()
+CREATE TRIGGER ar AFTER INSERT OR UPDATE OR DELETE ON t FOR ROW EXECUTE PROCEDURE log_call()
+CREATE TRIGGER bs BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON t EXECUTE FUNCTION log_call()
+CREATE TRIGGER "as" AFTER TRUNCATE OR UPDATE OR DELETE OR INSERT ON t FOR EACH STATEMENT EXECUTE FUNCTION public.log_call()
+-- The order of the calls
+INSERT INTO t (id, b) VALUES (1, 'x'), (2, 'y') RETURNING *
+SELECT array_agg(c) FROM take_calls() c
+UPDATE t SET a = a + id
+SELECT array_agg(c) FROM take_calls() c
+UPDATE t SET a = 0 WHERE false
+DELETE FROM t WHERE id = 99
+INSERT INTO t (id) SELECT 1 WHERE false
+SELECT array_agg(c) FROM take_calls() c
+INSERT INTO t (id, a) VALUES (2, 20), (3, 30) ON CONFLICT (id) DO UPDATE SET a = excluded.a RETURNING *
+SELECT array_agg(c) FROM take_calls() c
+INSERT INTO t (id) VALUES (3), (4) ON CONFLICT DO NOTHING
+INSERT INTO t (id) VALUES (3) ON CONFLICT (id) DO UPDATE SET a = 1 WHERE false
+SELECT array_agg(c) FROM take_calls() c
+WITH moved AS (DELETE FROM t WHERE id = 4 RETURNING id) SELECT count(*) FROM moved
+SELECT array_agg(c) FROM take_calls() c
+WITH unused AS (UPDATE t SET id = 5 WHERE id = 3) SELECT 1
+SELECT array_agg(c) FROM take_calls() c
+WITH one AS (INSERT INTO t (id) VALUES (8) RETURNING id) INSERT INTO t (id) SELECT id + 1 FROM one
+SELECT array_agg(c) FROM take_calls() c
+UPDATE t SET a = v FROM (VALUES (1, 4), (1, 4)) s (k, v) WHERE id = k
+SELECT array_agg(c) FROM take_calls() c
+INSERT INTO t (id) VALUES (6), (1)
+TRUNCATE t
+TRUNCATE t
+SELECT array_agg(c) FROM take_calls() c
+-- Catalogs, renaming and disabling
+SELECT tgname, tgtype, tgenabled, tgnargs, tgisinternal, pg_get_triggerdef(oid), pg_get_triggerdef(oid, true) FROM pg_trigger WHERE tgrelid = 't'::regclass
+SELECT concat_ws(' ', trigger_name, event_manipulation, action_order, action_statement, action_orientation, action_timing) FROM information_schema.triggers
+SELECT relhastriggers FROM pg_class WHERE relname IN ('t', 'calls') ORDER BY relname
+SELECT pg_get_function_result(oid), prorettype::regtype::text FROM pg_proc WHERE proname = 'log_call'
+COMMENT ON TRIGGER br ON t IS 'first'
+SELECT obj_description(oid, 'pg_trigger') FROM pg_trigger WHERE tgname = 'br'
+ALTER TRIGGER br ON t RENAME TO ar
+ALTER TRIGGER missing ON t RENAME TO other
+ALTER TRIGGER br ON t RENAME TO before_row
+ALTER TABLE t DISABLE TRIGGER USER, ENABLE TRIGGER before_row
+ALTER TABLE t DISABLE TRIGGER missing
+SELECT tgname, tgenabled FROM pg_trigger
+INSERT INTO t (id) VALUES (1)
+ALTER TABLE t DISABLE TRIGGER ALL
+INSERT INTO t (id) VALUES (2)
+ALTER TABLE t ENABLE TRIGGER ALL
+DROP TRIGGER bs ON t
+DROP TRIGGER bs ON t
+DROP TRIGGER IF EXISTS bs ON t
+DROP TRIGGER IF EXISTS bs ON missing
+DROP TRIGGER bs ON missing
+DELETE FROM t WHERE id = 2
+SELECT array_agg(c) FROM take_calls() c
+DROP FUNCTION log_call()
+DROP TABLE t
+SELECT count(*) FROM pg_description WHERE description = 'first'
+-- Invalid definitions
+CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a < 100), b varchar(3) NOT NULL DEFAULT '')
+CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'
+CREATE TRIGGER x AFTER INSERT ON t EXECUTE FUNCTION get_one()
+CREATE TRIGGER x AFTER INSERT ON t EXECUTE FUNCTION missing()
+CREATE TRIGGER x AFTER INSERT ON missing EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER INSERT ON calls_n_seq EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER INSERT OR INSERT ON t EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER TRUNCATE ON t FOR EACH ROW EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE OF missing ON t EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE OF a, a ON t EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER INSERT ON t FOR EACH ROW WHEN (OLD.a > 0) EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER DELETE ON t FOR EACH ROW WHEN (NEW.* IS NULL) EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE ON t WHEN (NEW.a > 0) EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.missing > 0) EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.a) EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.a IN (SELECT 1)) EXECUTE FUNCTION log_call()
+CREATE TRIGGER x AFTER UPDATE ON t FOR EACH ROW WHEN (max(NEW.a) > 0) EXECUTE FUNCTION log_call()
+CREATE FUNCTION invalid(int) RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+CREATE FUNCTION invalid() RETURNS trigger LANGUAGE sql AS 'SELECT 1'
+CREATE TABLE invalid (a trigger)
+SELECT log_call()
+-- UPDATE OF, WHEN and their dependencies
+CREATE TRIGGER of_a AFTER INSERT OR UPDATE OF a ON t FOR EACH ROW EXECUTE FUNCTION log_call()
+CREATE TRIGGER of_a AFTER INSERT ON t EXECUTE FUNCTION log_call()
+CREATE TRIGGER of_b AFTER UPDATE OF b, id ON t EXECUTE FUNCTION log_call()
+CREATE TRIGGER grown AFTER UPDATE ON t FOR EACH ROW WHEN (NEW.a > OLD.a) EXECUTE FUNCTION log_call()
+CREATE TRIGGER changed BEFORE UPDATE ON t FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION log_call()
+CREATE TRIGGER ranged AFTER DELETE ON t FOR EACH ROW WHEN (OLD.a + 1 BETWEEN get_one() AND 3 AND CASE OLD.b || '' WHEN 'q' THEN false ELSE OLD IS NOT NULL END) EXECUTE FUNCTION log_call()
+INSERT INTO t VALUES (1, 1), (2, NULL)
+UPDATE t SET a = a
+UPDATE t SET a = a + 1
+UPDATE t SET b = 'z' WHERE id = 1
+SELECT array_agg(c) FROM take_calls() c
+ALTER TABLE t RENAME a TO "New"
+ALTER FUNCTION get_one() RENAME TO return_one
+SELECT pg_get_triggerdef(oid), pg_get_triggerdef(oid, true), tgattr::text FROM pg_trigger WHERE tgname IN ('grown', 'of_a', 'of_b')
+UPDATE t SET "New" = 2 WHERE id = 1
+DELETE FROM t
+SELECT array_agg(c) FROM take_calls() c
+ALTER TABLE t ALTER "New" TYPE bigint
+ALTER TABLE t DROP "New"
+DROP FUNCTION return_one()
+DROP FUNCTION return_one() CASCADE
+ALTER TABLE t DROP "New" CASCADE
+SELECT tgname FROM pg_trigger
+ALTER TABLE t ADD document json
+INSERT INTO t VALUES (1, '', '{}')
+UPDATE t SET b = b
+DROP TABLE t
+-- What a BEFORE trigger returns
+CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE CHECK (a < 100), b varchar(3) NOT NULL, price numeric(5, 2))
+CREATE FUNCTION adjust() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE other record; BEGIN
+  CASE NEW.a
+    WHEN 0 THEN RETURN NULL;
+    WHEN 1 THEN NEW.b := 'one'; NEW.price := 1.005;
+    WHEN 2 THEN NEW.b := 'too long';
+    WHEN 3 THEN NEW.a := 100;
+    WHEN 4 THEN RETURN OLD;
+    WHEN 5 THEN NEW.id := NEW.id + 50; SELECT 55, 'sel' INTO NEW.a, NEW.b;
+    WHEN 6 THEN RETURN 6;
+    WHEN 7 THEN SELECT 1 AS one INTO other; RETURN other;
+    WHEN 8 THEN NEW.missing := 1;
+    WHEN 9 THEN RAISE EXCEPTION 'refused %', NEW USING ERRCODE = '23514';
+    WHEN 10 THEN NEW := jsonb_populate_record(NEW, '{"b": "js"}');
+    WHEN 11 THEN RETURN ROW(NEW.id, 11, 'row'::varchar(3), 2.5::numeric(5, 2));
+    WHEN 12 THEN OLD.b := 'old';
+    ELSE NULL;
+  END CASE;
+  IF NEW.a IS DISTINCT FROM 13 THEN RETURN NEW; END IF; END $$
+CREATE TRIGGER adjust BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION adjust()
+CREATE TRIGGER next BEFORE INSERT OR UPDATE ON t FOR EACH ROW WHEN (NEW.b <> '') EXECUTE FUNCTION log_call()
+INSERT INTO t VALUES (1, 0, NULL), (2, 1, NULL), (3, 4, ''), (4, 5, ''), (5, 10, ''), (6, 11, '') RETURNING *
+INSERT INTO t VALUES (9, 2, '')
+INSERT INTO t VALUES (9, 3, '')
+INSERT INTO t VALUES (9, 6, '')
+INSERT INTO t VALUES (9, 7, '')
+INSERT INTO t VALUES (9, 8, '')
+INSERT INTO t VALUES (9, 9, '')
+INSERT INTO t VALUES (9, 13, '')
+INSERT INTO t VALUES (4, 5, '') ON CONFLICT (id) DO UPDATE SET price = excluded.a RETURNING *
+INSERT INTO t VALUES (2, 20, '') ON CONFLICT (id) DO UPDATE SET a = 0 RETURNING *
+UPDATE t SET a = 0 RETURNING *
+UPDATE t SET a = 4 WHERE id = 2 RETURNING *
+UPDATE t SET a = 12 WHERE id = 2 RETURNING *
+UPDATE t SET a = 5 WHERE id = 54 RETURNING *
+SELECT * FROM t WHERE a = 55
+SELECT array_agg(c) FROM take_calls() c
+DROP TABLE t
+-- Arguments, and one function on several tables
+CREATE SCHEMA other
+CREATE TABLE t (id int PRIMARY KEY, a int)
+CREATE TABLE other.u (name text, id bigint)
+CREATE FUNCTION describe() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE argument text; listed text := ''; BEGIN
+  FOR i IN 0 .. TG_NARGS - 1 LOOP listed := listed || TG_ARGV[i]; END LOOP;
+  IF TG_ARGV IS NOT NULL THEN FOREACH argument IN ARRAY TG_ARGV LOOP listed := listed || argument; END LOOP; END IF;
+  INSERT INTO calls (line) VALUES (concat_ws('|', TG_WHEN, TG_LEVEL, TG_RELID::regclass, TG_RELNAME, TG_TABLE_SCHEMA, TG_NARGS,
+    TG_ARGV[0], TG_ARGV[-1], TG_ARGV[4], TG_ARGV[1:2], TG_ARGV[:1], TG_ARGV[:], 'id' = ANY (TG_ARGV), listed, NEW.id, OLD.id, to_jsonb(NEW) - TG_ARGV, row_to_json(NEW)));
+  RETURN NULL; END $$
+CREATE TRIGGER d AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION describe('it''s', 12, ID, 1.5)
+CREATE TRIGGER d AFTER INSERT ON other.u FOR EACH ROW EXECUTE FUNCTION describe()
+CREATE TRIGGER s BEFORE INSERT ON other.u EXECUTE FUNCTION describe('')
+INSERT INTO t VALUES (1, 2)
+INSERT INTO other.u VALUES ('n', 3)
+SELECT array_agg(c) FROM take_calls() c
+SELECT pg_get_triggerdef(oid), tgargs FROM pg_trigger
+CREATE OR REPLACE TRIGGER d BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION describe()
+INSERT INTO t VALUES (2, 2)
+DELETE FROM t RETURNING *
+SELECT count(*) FROM take_calls()
+DROP FUNCTION describe CASCADE
+SELECT count(*) FROM pg_trigger
+-- What triggers see and change
+CREATE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO calls (line) SELECT TG_WHEN || count(*) FROM t; RETURN NEW; END $$
+CREATE TRIGGER b BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION count_rows()
+CREATE TRIGGER a AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION count_rows()
+INSERT INTO t SELECT id + 2, (SELECT count(*) FROM calls WHERE n > t.id) FROM t RETURNING *, (SELECT count(*) FROM calls)
+SELECT array_agg(c) FROM take_calls() c
+DROP FUNCTION count_rows CASCADE
+CREATE FUNCTION run_argument() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  EXECUTE TG_ARGV[0] USING OLD.id; IF TG_NARGS > 1 THEN RETURN NULL; END IF; RETURN COALESCE(NEW, OLD); END $$
+CREATE TRIGGER x BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION run_argument('DELETE FROM t WHERE id = $1')
+UPDATE t SET a = 5 WHERE id = 1
+CREATE OR REPLACE TRIGGER x BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION run_argument('UPDATE t SET a = a + 1 WHERE id = $1 + 1')
+DELETE FROM t
+DELETE FROM t WHERE id = 1
+CREATE OR REPLACE TRIGGER x BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION run_argument('UPDATE t SET a = -1 WHERE id = $1', skip)
+DELETE FROM t WHERE id > 2
+SELECT * FROM t
+CREATE OR REPLACE TRIGGER x BEFORE UPDATE ON t EXECUTE FUNCTION run_argument('INSERT INTO t VALUES (9, 9)')
+UPDATE t SET a = 0
+SELECT * FROM t
+CREATE OR REPLACE TRIGGER x BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION run_argument('TRUNCATE t')
+UPDATE t SET a = 1
+CREATE OR REPLACE TRIGGER x BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION run_argument('ALTER TABLE t ADD c int')
+INSERT INTO t VALUES (10)
+CREATE OR REPLACE TRIGGER x AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION run_argument('UPDATE t SET a = a + 1 WHERE id = $1')
+UPDATE t SET a = 1 WHERE id = 9
+CREATE OR REPLACE TRIGGER x AFTER UPDATE ON t FOR EACH ROW WHEN (pg_trigger_depth() < 3) EXECUTE FUNCTION run_argument('UPDATE t SET a = a + 1 WHERE id = $1')
+UPDATE t SET a = 1 WHERE id = 9 RETURNING a, pg_trigger_depth()
+SELECT * FROM t
+CREATE OR REPLACE TRIGGER x BEFORE TRUNCATE ON t EXECUTE FUNCTION run_argument('INSERT INTO calls (line) SELECT count(*) FROM t')
+CREATE TRIGGER y AFTER TRUNCATE ON t EXECUTE FUNCTION run_argument('INSERT INTO t SELECT count(*) FROM t')
+TRUNCATE t
+SELECT *, take_calls() FROM t
+CREATE OR REPLACE TRIGGER x AFTER INSERT ON t FOR EACH ROW WHEN (NEW.id = 2) EXECUTE FUNCTION run_argument('SELECT 1 / 0')
+CREATE TRIGGER logged AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION log_call()
+DO $$ BEGIN
+  BEGIN INSERT INTO t VALUES (1), (2), (3); EXCEPTION WHEN division_by_zero THEN NULL; END;
+  INSERT INTO t VALUES (4, pg_trigger_depth()); END $$
+SELECT array_agg(c) FROM take_calls() c
+CREATE TABLE history (operation text, id int, a int)
+CREATE FUNCTION keep_history() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO history SELECT 'old', OLD.*; INSERT INTO history VALUES ('new', NEW.*);
+  EXECUTE format('INSERT INTO %I SELECT ''dynamic'', ($1).*', 'history') USING NEW; RETURN NULL; END $$
+CREATE TRIGGER h AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION keep_history()
+UPDATE t SET a = 8 WHERE id = 4
+SELECT * FROM history
+-- Referential actions
+CREATE TABLE parent (id int PRIMARY KEY)
+CREATE TABLE child (id int PRIMARY KEY, parent_id int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE)
+CREATE TABLE leaf (id int PRIMARY KEY, child_id int REFERENCES child ON DELETE SET NULL)
+INSERT INTO parent VALUES (1), (2), (3)
+INSERT INTO child VALUES (1, 1), (2, 2), (3, 3)
+INSERT INTO leaf VALUES (1, 1), (2, 2)
+DO $$ DECLARE name text; BEGIN FOREACH name IN ARRAY ARRAY['parent', 'child', 'leaf'] LOOP
+  EXECUTE format('CREATE TRIGGER br BEFORE UPDATE OR DELETE ON %I FOR EACH ROW EXECUTE FUNCTION log_call()', name);
+  EXECUTE format('CREATE TRIGGER ar AFTER UPDATE OR DELETE ON %I FOR EACH ROW EXECUTE FUNCTION log_call()', name);
+  EXECUTE format('CREATE TRIGGER bs BEFORE UPDATE OR DELETE OR TRUNCATE ON %I EXECUTE FUNCTION log_call()', name);
+  EXECUTE format('CREATE TRIGGER "as" AFTER UPDATE OR DELETE OR TRUNCATE ON %I EXECUTE FUNCTION log_call()', name);
+  END LOOP; END $$
+DELETE FROM parent WHERE id < 3
+SELECT array_agg(c) FROM take_calls() c
+UPDATE parent SET id = 4
+SELECT array_agg(c) FROM take_calls() c
+CREATE TRIGGER create_parent BEFORE INSERT ON child FOR EACH ROW EXECUTE FUNCTION run_argument('INSERT INTO parent VALUES (7)')
+INSERT INTO child VALUES (8, 8)
+INSERT INTO child VALUES (7, 7)
+TRUNCATE parent CASCADE
+SELECT array_agg(c) FROM take_calls() c
+CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree ON DELETE CASCADE)
+INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2)
+CREATE TRIGGER bs BEFORE DELETE ON tree EXECUTE FUNCTION log_call()
+CREATE TRIGGER ar AFTER DELETE ON tree FOR EACH ROW EXECUTE FUNCTION log_call()
+CREATE TRIGGER "as" AFTER DELETE ON tree EXECUTE FUNCTION log_call()
+DELETE FROM tree WHERE id = 1
+SELECT array_agg(c) FROM take_calls() c
