@@ -48,6 +48,7 @@ public final class IndexCatchUp {
     private final ReplayContext context;
     private final BufferedTransaction currentEntries;
     private final Map<Integer, ChangedRows> changedRowsByStorageId = new HashMap<>();
+    private final Set<ByteBuffer> deletedRowKeys = new HashSet<>();
     private boolean hasUniqueEntries;
     private long entryCount;
     private long byteCount;
@@ -90,8 +91,11 @@ public final class IndexCatchUp {
                 context.beginStatement(StatementDefinition.Fields.ofRole(ownerName), new long[0]);
                 addRows(new ChangedRows(new NewMembers(sqlEngine, table, currentEntries, context), keys));
             }
-            if (hasUniqueEntries) {
-                sentWrites.forEach(this::checkUnique);
+            if (hasUniqueEntries || !deletedRowKeys.isEmpty()) {
+                sentWrites.forEach(write -> {
+                    checkNotDeleted(write);
+                    checkUnique(write);
+                });
             }
             return null;
         } catch (ReplayContext.Abort | ReplayDeniedException e) {
@@ -116,7 +120,16 @@ public final class IndexCatchUp {
             }
             if (row != null) {
                 changed.members().addRow(key, row.value());
+            } else {
+                deletedRowKeys.add(ByteBuffer.wrap(key));
             }
+        }
+    }
+
+    /** An insert passes certification if its key was inserted and deleted meanwhile, but its entries count as outdated. */
+    private void checkNotDeleted(Write sent) {
+        if (deletedRowKeys.contains(ByteBuffer.wrap(sent.key()))) {
+            throw new ReplayContext.Abort("another transaction has deleted a row that it writes");
         }
     }
 

@@ -56,7 +56,10 @@ class SerialEquivalenceTest {
     void matchesSerialExecution(int seed) {
         RandomStatements.SCHEMA.forEach(cluster.connect(1)::run);
         RandomStatements.SCHEMA.forEach(serialClient::run);
-        cluster.settle();
+        for (TestClient client : List.of(cluster.connect(1), serialClient)) {
+            client.run("CREATE PUBLICATION all_tables FOR ALL TABLES");
+        }
+        StreamMirror mirror = new StreamMirror(cluster);
         Random random = new Random(seed);
         List<RandomClient> clients = IntStream.rangeClosed(1, SITE_COUNT)
                 .mapToObj(siteId -> new RandomClient(cluster.connect(siteId), random))
@@ -74,6 +77,7 @@ class SerialEquivalenceTest {
         assertThat(Sets.symmetricDifference(dumpTables(cluster), dumpTables(serialCluster)))
                 .as("seed %d: the stored keys that differ", seed)
                 .isEmpty();
+        mirror.checkAgainstTables();
     }
 
     private void runSerially(Committed transaction, int seed) {

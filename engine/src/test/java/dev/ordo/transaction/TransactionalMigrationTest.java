@@ -151,4 +151,16 @@ class TransactionalMigrationTest {
         assertThat(migrator.run("SELECT code FROM orders WHERE code < 5 ORDER BY code"))
                 .containsExactly("-2", "-1", "3", "4");
     }
+
+    @Test
+    void conflictsIfItInsertsAKeyThatWasInsertedAndDeletedDuringItsCommit() {
+        createTables(10);
+        migrator.execute("INSERT INTO orders VALUES (50, 50)");
+        migrator.execute("CREATE INDEX ON orders (code)");
+        CompletableFuture<Long> commit = migrator.startCommit();
+        seller.execute("INSERT INTO orders VALUES (50, 0)");
+        seller.run("DELETE FROM orders WHERE id = 50");
+
+        assertThat(catchError(() -> cluster.await(commit)).code()).isEqualTo("40001");
+    }
 }
