@@ -1,9 +1,11 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.contention.CommitIntents;
+import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
-import dev.ordo.coordinator.contention.EarlyAbort;
+
 import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -28,9 +30,11 @@ final class Committer {
 
     private final SiteServices site;
     private final CommitEncoder encoder;
+private final ConflictPredictor predictor;
 
     Committer(SiteServices site) {
         this.site = site;
+this.predictor = new ConflictPredictor(site.store, site.stateMachine, site.intents);
         this.encoder = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter);
     }
 
@@ -82,8 +86,8 @@ final class Committer {
                 indexBuilds,
                 predicateReads);
         PendingCommit pending = new PendingCommit(transaction, connection, gate, message, chunks);
-        if (pending.hasPendingWrites) {
-            Outcome.Conflict conflict = site.earlyAbort.predictConflict(message);
+        if (pending.intents != null) {
+            Outcome.Conflict conflict = predictor.predictConflict(message, pending.intents);
             if (conflict != null) {
                 pending.abortEarly(conflict);
                 return pending.future;
@@ -91,8 +95,8 @@ final class Committer {
         }
         // Chunks are paced instead, and a client that has just sent bulk data should not have to send it again.
         site.admission.admitCommit(chunks.isEmpty());
-        if (pending.hasPendingWrites) {
-            site.earlyAbort.addPendingWrites(message, pending);
+        if (pending.intents != null) {
+            site.intents.addLocalCommit(pending.intents, pending);
         }
         transaction.releaseSnapshot();
         if (leaseWait.isDone()) {
@@ -121,7 +125,9 @@ final class Committer {
         final ReadGate gate;
         final Message.Commit message;
         final List<byte[]> chunks;
-        final boolean hasPendingWrites;
+        
+/** Null unless the commit may be aborted early. */
+final @Nullable CommitIntents intents;
         long deadlineNanos;
 
         PendingCommit(
@@ -139,7 +145,7 @@ final class Committer {
             this.clientIdentity = connection.client.getClientIdentity();
             this.gate = gate;
             this.message = message;
-            this.hasPendingWrites = site.config.isEarlyAbortEnabled() && EarlyAbort.hasExposedRows(message);
+            this.intents = site.config.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message) ? CommitIntents.of(message) : null;
             this.deadlineNanos = gate.getAnswerStartNanos() + site.timeouts.getAnswerNanos();
         }
 
@@ -147,11 +153,11 @@ final class Committer {
             SqlException error = createConflictError(conflict);
             site.counters.earlyAborts.increment();
             site.hotRows.countEarlyAbort(conflict.key());
-            site.turns.handleLocalAbort(conflict.key());
+            site.intents.handleLocalAbort(conflict.key());
             transaction.releaseSnapshot();
             transaction.releaseResources();
             long delayNanos = Math.min(
-                    site.turns.reserveAnswerDelayNanos(conflict.key()), deadlineNanos - site.scheduler.getNanoTime());
+                    site.intents.reserveAnswerDelayNanos(conflict.key()), deadlineNanos - site.scheduler.getNanoTime());
             if (delayNanos > 0) {
                 site.scheduler.schedule(() -> future.completeExceptionally(error), delayNanos);
             } else {
@@ -230,8 +236,8 @@ final class Committer {
 
         private void handleOutcome(long seqno, Outcome outcome) {
             if (outcome instanceof Outcome.Conflict conflict) {
-                if (hasPendingWrites) {
-                    site.turns.handleLocalAbort(conflict.key());
+                if (intents != null) {
+                    site.intents.handleLocalAbort(conflict.key());
                 }
                 future.completeExceptionally(createConflictError(conflict));
                 return;
@@ -278,8 +284,8 @@ final class Committer {
 
         private void releaseResources() {
             transaction.releaseResources();
-            if (hasPendingWrites) {
-                site.earlyAbort.removePendingWrites(message, this);
+            if (intents != null) {
+                site.intents.removeCommit(intents, this);
             }
         }
 

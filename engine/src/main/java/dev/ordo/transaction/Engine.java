@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.contention.CommitIntents;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
@@ -8,7 +9,7 @@ import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.coordinator.contention.EarlyAbort;
+
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
@@ -228,10 +229,7 @@ public final class Engine implements AutoCloseable {
         DecodedEntry decoded = new DecodedEntry(entry);
         if (isRemote(decoded)) {
             for (Message.Commit commit : decoded.getExposingCommits()) {
-                site.claims.addRemoteClaims(decoded.getOriginSiteId(), commit, decoded);
-                if (site.config.isEarlyAbortEnabled()) {
-                    site.earlyAbort.addPendingWrites(commit, decoded);
-                }
+                site.intents.addRemoteCommit(CommitIntents.of(commit), decoded, decoded.getOriginSiteId());
             }
         }
         return decoded;
@@ -241,10 +239,7 @@ public final class Engine implements AutoCloseable {
     public void discardEntry(DecodedEntry entry) {
         if (isRemote(entry)) {
             for (Message.Commit commit : entry.getExposingCommits()) {
-                site.claims.removeRemoteClaims(commit, entry);
-                if (site.config.isEarlyAbortEnabled()) {
-                    site.earlyAbort.removePendingWrites(commit, entry);
-                }
+                site.intents.removeCommit(CommitIntents.of(commit), entry);
             }
         }
     }
@@ -327,13 +322,9 @@ public final class Engine implements AutoCloseable {
 
     private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
         int originSiteId = entry.getOriginId();
-        if (message instanceof Message.Commit commit) {
-            countOutcome(outcome);
-            if (!site.turns.isIdle() && outcome.isCommitted() && EarlyAbort.hasExposedRows(commit)) {
-                EarlyAbort.findTurnKeys(commit).forEach(key -> site.turns.handleWrite(key, originSiteId, nowNanos));
-            }
-        } else if (message instanceof Message.RequestTurn request) {
-            site.turns.handleRequest(request.key(), originSiteId, nowNanos);
+site.intents.handleMessage(message, outcome, originSiteId, nowNanos);
+if (message instanceof Message.Commit) {
+countOutcome(outcome);
         } else if (message instanceof Message.Lease lease) {
             site.attachments.handleLease(originSiteId, lease, nowNanos);
             if (!ReplicaTable.isReplicaId(originSiteId)
@@ -358,12 +349,12 @@ public final class Engine implements AutoCloseable {
         } else if (outcome instanceof Outcome.Replayed replayed) {
             site.counters.replayed.increment();
             site.hotRows.countReplay(replayed.conflictKey());
-            site.claims.handleConflict(replayed.conflictKey());
+            
         } else {
             site.counters.aborted.increment();
             if (outcome instanceof Outcome.Conflict conflict) {
                 site.hotRows.countAbort(conflict.key());
-                site.claims.handleConflict(conflict.key());
+                
             }
         }
     }
@@ -381,8 +372,7 @@ public final class Engine implements AutoCloseable {
         site.attachments.tick(nowNanos);
         site.replicas.tick(site.lease.isCurrent(), nowNanos);
         site.admission.tick(nowNanos);
-        site.claims.tick(nowNanos);
-        site.turns.tick(nowNanos);
+        site.intents.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
         site.hotRows.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);

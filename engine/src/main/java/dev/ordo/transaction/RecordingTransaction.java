@@ -395,10 +395,10 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
         hasUnrecordedReads = true;
-        if (isWritten(rowKey) || site.claims.isClaimedBy(rowKey, this)) {
+        if (isWritten(rowKey) || site.intents.isClaimedBy(rowKey, this)) {
             return ClaimResult.CLAIMED;
         }
-        ClaimResult result = site.claims.tryClaim(rowKey, this, allowDeferral);
+        ClaimResult result = site.intents.tryClaim(rowKey, this, allowDeferral);
         if (result == ClaimResult.CLAIMED) {
             claimedKeys.add(rowKey);
             // A claim ends only after its commit is published, so the latest state shows any that this snapshot missed.
@@ -521,7 +521,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     private void releaseClaimsFrom(int firstIndex) {
         while (claimedKeys.size() > firstIndex) {
-            site.claims.release(claimedKeys.removeLast(), this);
+            site.intents.releaseClaim(claimedKeys.removeLast(), this);
         }
     }
 

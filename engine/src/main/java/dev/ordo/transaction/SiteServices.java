@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.RowIds;
@@ -14,10 +15,10 @@ import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.coordinator.consistency.PeerProgress;
 import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.coordinator.consistency.SeqnoWaiters;
-import dev.ordo.coordinator.contention.Claims;
-import dev.ordo.coordinator.contention.EarlyAbort;
+
+
 import dev.ordo.coordinator.contention.HotRows;
-import dev.ordo.coordinator.contention.Turns;
+
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
@@ -75,9 +76,7 @@ final class SiteServices {
     final Attachments attachments;
     final ReplicaRuns replicas;
     final AdmissionControl admission;
-    final Claims claims;
-    final Turns turns;
-    final EarlyAbort earlyAbort;
+    final RowIntents intents;
     final SequenceBlocks sequences;
     final SeqnoWaiters seqnoWaiters;
     final Committer committer;
@@ -110,9 +109,7 @@ final class SiteServices {
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(
                 config.siteId(), store, progress, scheduler, submitter, counters, config.initialWindowBytes());
-        claims = new Claims(config.siteId(), scheduler);
-        turns = new Turns(config.siteId(), scheduler, submitter);
-        earlyAbort = new EarlyAbort(store, stateMachine, turns);
+intents = new RowIntents(config.siteId(), scheduler, submitter);
         sequences = new SequenceBlocks(scheduler, submitter);
         replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());
         seqnoWaiters = new SeqnoWaiters(store, scheduler);

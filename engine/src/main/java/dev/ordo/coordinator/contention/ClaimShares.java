@@ -15,14 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Decides which rows SKIP LOCKED skips. It affects only how often transactions conflict: certification still protects
- * every row. Thread-safe.
+ * Divides a table's rows among the sites that claim them with SKIP LOCKED. Thread-safe.
  *
- * <p>A row is contended if an open local transaction or an optimistically delivered one has claimed it. Claims of other
- * sites arrive too late to prevent collisions. So once two sites have collided on a table, and while both keep claiming,
+ * <p>Claims of other sites arrive too late to prevent collisions. So once two sites have collided on a table, and while both keep claiming,
  * each prefers its own share of the rows. Each row is reassigned periodically, at its own phase, so that no row waits long for a slow site.
  */
-public final class Claims {
+final class ClaimShares {
     /** A site counts as a contender for a table for this long after its last claim. */
     private static final long CONTENDER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -44,62 +42,15 @@ public final class Claims {
     private final int siteId;
     private final Scheduler scheduler;
 
-    /** The owner is a local transaction, or the commit message of another site. */
-    private final ConcurrentHashMap<ByteBuffer, Object> ownersByKey = new ConcurrentHashMap<>();
-
     private final ConcurrentHashMap<Integer, Contenders> contendersByTable = new ConcurrentHashMap<>();
 
-    public Claims(int siteId, Scheduler scheduler) {
+    ClaimShares(int siteId, Scheduler scheduler) {
         this.siteId = siteId;
         this.scheduler = scheduler;
     }
 
-    public boolean isClaimedBy(byte[] key, Object owner) {
-        return owner.equals(ownersByKey.get(ByteBuffer.wrap(key)));
-    }
-
-    /** Tries to claim the row at key for owner. */
-    public ClaimResult tryClaim(byte[] key, Object owner, boolean allowDeferral) {
-        ByteBuffer wrappedKey = ByteBuffer.wrap(key);
-        if (ownersByKey.containsKey(wrappedKey)) {
-            return ClaimResult.CONTENDED;
-        }
-        if (allowDeferral && !isInOwnShare(key)) {
-            return ClaimResult.DEFERRED;
-        }
-        return ownersByKey.putIfAbsent(wrappedKey, owner) == null ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
-    }
-
-    public void release(byte[] key, Object owner) {
-        ownersByKey.remove(ByteBuffer.wrap(key), owner);
-    }
-
-    /** Registers the claims of another site's optimistically delivered commit, under a token for {@link #release}. */
-    public void addRemoteClaims(int originSiteId, Message.Commit commit, Object token) {
-        for (Step step : commit.steps()) {
-            for (Read read : step.reads()) {
-                if (read.kind() == Read.Kind.CLAIM) {
-                    Contenders contenders = recordContender(read.key(), originSiteId);
-                    if (ownersByKey.putIfAbsent(ByteBuffer.wrap(read.key()), token) != null) {
-                        contenders.hasCollided = true;
-                    }
-                }
-            }
-        }
-    }
-
-    public void removeRemoteClaims(Message.Commit commit, Object token) {
-        for (Step step : commit.steps()) {
-            for (Read read : step.reads()) {
-                if (read.kind() == Read.Kind.CLAIM) {
-                    release(read.key(), token);
-                }
-            }
-        }
-    }
-
-    /** Notes that a transaction failed certification at key. */
-    public void handleConflict(byte[] key) {
+    /** Notes that two sites have claimed key, or that a transaction failed certification there. */
+    void handleConflict(byte[] key) {
         Contenders contenders = contendersByTable.isEmpty() ? null : contendersByTable.get(getTableId(key));
         if (contenders != null) {
             contenders.hasCollided = true;
@@ -107,7 +58,7 @@ public final class Claims {
     }
 
     /** Forgets the sites that have stopped claiming. */
-    public void tick(long nowNanos) {
+    void tick(long nowNanos) {
         contendersByTable.values().removeIf(contenders -> {
             synchronized (contenders) {
                 long sites = contenders.otherSites;
@@ -123,18 +74,18 @@ public final class Claims {
         });
     }
 
-    private Contenders recordContender(byte[] key, int originSiteId) {
+    void recordContender(byte[] key, int originSiteId) {
         Contenders contenders = contendersByTable.computeIfAbsent(getTableId(key), _ -> new Contenders());
         synchronized (contenders) {
             contenders.lastClaimNanosBySite.set(originSiteId, scheduler.getNanoTime());
             long sites = contenders.otherSites | 1L << originSiteId;
             contenders.otherSites = sites;
         }
-        return contenders;
+        
     }
 
     /** Uses rendezvous hashing, so that a contender that comes or goes moves only its own share. */
-    private boolean isInOwnShare(byte[] key) {
+    boolean isInOwnShare(byte[] key) {
         Contenders contenders = contendersByTable.get(getTableId(key));
         if (contenders == null || !contenders.hasCollided) {
             return true;

@@ -1,0 +1,102 @@
+package dev.ordo.coordinator.contention;
+
+import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.storage.WouldBlockException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, before broadcast, the transactions that replay cannot save: those whose client has seen a value that has
+ * changed, or that a transaction in flight is about to change. It tries the replay on the latest state plus those
+ * pending writes. A wrong prediction costs a retry and never a wrong answer. Thread-safe.
+ */
+public final class ConflictPredictor {
+    private final Store store;
+    private final StateMachine stateMachine;
+    private final RowIntents intents;
+
+    public ConflictPredictor(Store store, StateMachine stateMachine, RowIntents intents) {
+        this.store = store;
+        this.stateMachine = stateMachine;
+        this.intents = intents;
+    }
+
+    /** Returns the conflict that commit is bound for, or null. */
+    public Outcome.@Nullable Conflict predictConflict(Message.Commit commit, CommitIntents commitIntents) {
+        List<Step> steps = commit.steps();
+        if (!stateMachine.isReplayEnabled()
+                || steps.stream().mapToInt(step -> step.reads().size()).sum() > CommitIntents.MAX_READ_COUNT) {
+            return null;
+        }
+        for (byte[] key : commitIntents.turnKeys()) {
+            if (intents.isReservedForOtherSite(key)) {
+                return new Outcome.Conflict(key, "another site has the turn on this contended row");
+            }
+        }
+        try (Snapshot latest = store.acquireSnapshot()) {
+            StoreReader state = new ExpectedState(latest);
+            @Nullable Read[] changedReads = new Read[steps.size()];
+            boolean isAtRisk = false;
+            for (int index = 0; index < steps.size(); index++) {
+                Invocation invocation = steps.get(index).invocation();
+                changedReads[index] = findChangedRead(steps.get(index), state, commit.snapshotSeqno());
+                isAtRisk |= changedReads[index] != null && (invocation == null || invocation.resultDigest() != null);
+            }
+            if (!isAtRisk) {
+                return null;
+            }
+            Outcome outcome = stateMachine
+                    .getReplayer()
+                    .replay(commit, changedReads, state, ReadMode.NON_BLOCKING)
+                    .outcome();
+            return outcome instanceof Outcome.Conflict conflict ? conflict : null;
+        } catch (WouldBlockException _) {
+            return null;
+        }
+    }
+
+    private static @Nullable Read findChangedRead(Step step, StoreReader state, long snapshotSeqno) {
+        for (Read read : step.reads()) {
+            if (read.isPointRead() && !read.isUnchanged(state, snapshotSeqno, ReadMode.NON_BLOCKING)) {
+                return read;
+            }
+        }
+        return null;
+    }
+
+    /** The latest state, with the first pending write of each row that is not bound to abort itself. */
+    private final class ExpectedState implements StoreReader {
+        private final Snapshot latest;
+
+        ExpectedState(Snapshot latest) {
+            this.latest = latest;
+        }
+
+        @Override
+        public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
+            VersionedValue row = latest.get(key, mode);
+return row == null ? null : intents.predictRow(key, row);
+        }
+
+        @Override
+        public Cursor scan(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode) {
+            return latest.scan(from, to, reverse, mode);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package dev.ordo.coordinator.contention;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import dev.ordo.statemachine.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.coordinator.Scheduler;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.storage.VersionedValue;
+import dev.ordo.statemachine.Write;
+import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
+import java.util.function.UnaryOperator;
+
+/**
+ * For each contended row: which transaction has claimed it, which writes of it are in flight, and which sites wait for a
+ * turn. An owner is a local transaction, or an optimistically delivered entry of another site. Thread-safe.
+ */
+public final class RowIntents {
+    private static final int MAX_TURN_QUEUE_COUNT = 4096;
+
+    /** A write that commits only if its row is unchanged since snapshotSeqno. */
+    private record PendingWrite(Object owner, long snapshotSeqno, Write write) {}
+
+    private record Intent(@Nullable Object claimOwner, List<PendingWrite> pendingWrites, @Nullable TurnQueue turns) {
+        static final Intent NONE = new Intent(null, List.of(), null);
+
+        Intent withClaimOwner(@Nullable Object owner) {
+            return new Intent(owner, pendingWrites, turns);
+        }
+
+        Intent withPendingWrites(Stream<PendingWrite> writes) {
+            return new Intent(claimOwner, writes.toList(), turns);
+        }
+
+        Intent withTurns(@Nullable TurnQueue queue) {
+            return new Intent(claimOwner, pendingWrites, queue);
+        }
+    }
+
+    private final int siteId;
+    private final Scheduler scheduler;
+    private final Submitter submitter;
+    private final ClaimShares shares;
+    private final ConcurrentHashMap<ByteBuffer, Intent> intentsByKey = new ConcurrentHashMap<>();
+
+    /** The keys whose intents have turns. */
+    private final Set<ByteBuffer> turnKeys = ConcurrentHashMap.newKeySet();
+
+    public RowIntents(int siteId, Scheduler scheduler, Submitter submitter) {
+        this.siteId = siteId;
+        this.scheduler = scheduler;
+        this.submitter = submitter;
+        this.shares = new ClaimShares(siteId, scheduler);
+    }
+
+    public boolean isClaimedBy(byte[] key, Object owner) {
+        return owner.equals(getIntent(key).claimOwner());
+    }
+
+    /** Tries to claim the row at key for the SKIP LOCKED of owner. */
+    public ClaimResult tryClaim(byte[] key, Object owner, boolean allowDeferral) {
+        if (getIntent(key).claimOwner() != null) {
+            return ClaimResult.CONTENDED;
+        }
+        if (allowDeferral && !shares.isInOwnShare(key)) {
+            return ClaimResult.DEFERRED;
+        }
+        updateIntent(key, intent -> intent.claimOwner() == null ? intent.withClaimOwner(owner) : intent);
+        return isClaimedBy(key, owner) ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
+    }
+
+    public void releaseClaim(byte[] key, Object owner) {
+        updateIntent(key, intent -> owner.equals(intent.claimOwner()) ? intent.withClaimOwner(null) : intent);
+    }
+
+    /** Registers a commit of this site, whose transaction holds the claims already. */
+    public void addLocalCommit(CommitIntents commit, Object owner) {
+        for (Write write : commit.exposedWrites()) {
+            PendingWrite added = new PendingWrite(owner, commit.snapshotSeqno(), write);
+            updateIntent(write.key(), intent -> intent.withPendingWrites(Stream.concat(intent.pendingWrites().stream(), Stream.of(added))));
+        }
+    }
+
+    public void addRemoteCommit(CommitIntents commit, Object owner, int originSiteId) {
+        addLocalCommit(commit, owner);
+        for (byte[] key : commit.claimedKeys()) {
+            shares.recordContender(key, originSiteId);
+            if (tryClaim(key, owner, false) != ClaimResult.CLAIMED) {
+                shares.handleConflict(key);
+            }
+        }
+    }
+
+    public void removeCommit(CommitIntents commit, Object owner) {
+        for (Write write : commit.exposedWrites()) {
+            updateIntent(write.key(), intent -> intent.withPendingWrites(intent.pendingWrites().stream().filter(pending -> !pending.owner().equals(owner))));
+        }
+        commit.claimedKeys().forEach(key -> releaseClaim(key, owner));
+    }
+
+    /** Returns row, which is stored at key, after its first pending write that is not bound to abort itself. */
+    @Nullable
+    VersionedValue predictRow(byte[] key, VersionedValue row) {
+        for (PendingWrite pending : getIntent(key).pendingWrites()) {
+            if (row.seqno() <= pending.snapshotSeqno()) {
+                byte[] value = pending.write().value();
+                return value == null ? null : new VersionedValue(value, Long.MAX_VALUE);
+            }
+        }
+        return row;
+    }
+
+    /** Returns whether another site has the turn on the row at key. */
+    boolean isReservedForOtherSite(byte[] key) {
+        TurnQueue turns = getIntent(key).turns();
+        return turns != null && turns.isReservedForOtherSite();
+    }
+
+    /** Notes that a local transaction has aborted on the row at key, and asks for a turn if that keeps happening. */
+    public void handleLocalAbort(byte[] key) {
+        if ((turnKeys.size() < MAX_TURN_QUEUE_COUNT || getIntent(key).turns() != null)
+                && openTurnQueue(key).recordLocalAbort(scheduler.getNanoTime())) {
+            submitter.send(new Message.RequestTurn(key));
+        }
+    }
+
+    /** Returns how long to delay the answer to an early abort on the row at key. */
+    public long reserveAnswerDelayNanos(byte[] key) {
+        TurnQueue turns = getIntent(key).turns();
+        return turns == null ? 0 : turns.reserveAnswerDelayNanos(scheduler.getNanoTime());
+    }
+
+    /** Handles a published message of any kind. */
+    public void handleMessage(Message message, Outcome outcome, int originSiteId, long nowNanos) {
+        if (outcome instanceof Outcome.Replayed replayed) {
+            shares.handleConflict(replayed.conflictKey());
+        } else if (outcome instanceof Outcome.Conflict conflict) {
+            shares.handleConflict(conflict.key());
+        }
+        if (message instanceof Message.RequestTurn request) {
+            openTurnQueue(request.key()).handleRequest(originSiteId, nowNanos);
+        } else if (!turnKeys.isEmpty() && message instanceof Message.Commit commit && outcome.isCommitted() && CommitIntents.hasExposedRows(commit)) {
+            for (byte[] key : CommitIntents.of(commit).turnKeys()) {
+                TurnQueue turns = getIntent(key).turns();
+                if (turns != null) {
+                    turns.handleWrite(originSiteId, nowNanos);
+                }
+            }
+        }
+    }
+
+    /** Ends the turns that have timed out, and forgets the rows and sites that no longer contend. */
+    @SuppressWarnings("ByteBufferBackingArray") // Every buffer wraps a whole key.
+    public void tick(long nowNanos) {
+        shares.tick(nowNanos);
+        for (ByteBuffer key : turnKeys) {
+            updateIntent(key.array(), intent -> {
+                if (intent.turns() != null && intent.turns().tick(nowNanos)) {
+                    return intent;
+                }
+                turnKeys.remove(key);
+                return intent.withTurns(null);
+            });
+        }
+    }
+
+    private TurnQueue openTurnQueue(byte[] key) {
+        return Objects.requireNonNull(updateIntent(key, intent ->
+                turnKeys.add(ByteBuffer.wrap(key)) ? intent.withTurns(new TurnQueue(siteId, scheduler.getNanoTime())) : intent).turns());
+    }
+
+    private Intent getIntent(byte[] key) {
+        return intentsByKey.getOrDefault(ByteBuffer.wrap(key), Intent.NONE);
+    }
+
+    /** Applies change atomically, and returns its result. */
+    private Intent updateIntent(byte[] key, UnaryOperator<Intent> change) {
+        Intent stored = intentsByKey.compute(ByteBuffer.wrap(key), (_, old) -> {
+            Intent changed = change.apply(old == null ? Intent.NONE : old);
+            return changed.equals(Intent.NONE) ? null : changed;
+        });
+        return stored == null ? Intent.NONE : stored;
+    }
+}
