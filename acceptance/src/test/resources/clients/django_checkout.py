@@ -9,7 +9,8 @@ from django.db import OperationalError, models, transaction
 PORTS = sys.argv[2].split(",")
 BUYER_COUNT, FIRST_ORDER_COUNT = int(sys.argv[3]), int(sys.argv[4])
 
-SITES = {port: {"ENGINE": "django.db.backends.postgresql", "NAME": "ordo", "PORT": port} for port in PORTS}
+DATABASE = {"ENGINE": "django.db.backends.postgresql", "NAME": "ordo", "OPTIONS": {"application_name": "psql"}}
+SITES = {port: {**DATABASE, "PORT": port} for port in PORTS}
 settings.configure(DATABASES={"default": {}, **SITES}, USE_TZ=True, DEFAULT_AUTO_FIELD="django.db.models.BigAutoField")
 django.setup()
 

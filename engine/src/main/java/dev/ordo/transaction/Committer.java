@@ -1,11 +1,10 @@
 package dev.ordo.transaction;
 
-import dev.ordo.coordinator.contention.CommitIntents;
-import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.consistency.Attachments;
-
+import dev.ordo.coordinator.contention.CommitIntents;
+import dev.ordo.coordinator.contention.ConflictPredictor;
 import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -30,11 +29,11 @@ final class Committer {
 
     private final SiteServices site;
     private final CommitEncoder encoder;
-private final ConflictPredictor predictor;
+    private final ConflictPredictor predictor;
 
     Committer(SiteServices site) {
         this.site = site;
-this.predictor = new ConflictPredictor(site.store, site.stateMachine, site.intents);
+        this.predictor = new ConflictPredictor(site.store, site.stateMachine, site.intents);
         this.encoder = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter);
     }
 
@@ -125,9 +124,10 @@ this.predictor = new ConflictPredictor(site.store, site.stateMachine, site.inten
         final ReadGate gate;
         final Message.Commit message;
         final List<byte[]> chunks;
-        
-/** Null unless the commit may be aborted early. */
-final @Nullable CommitIntents intents;
+
+        /** Null unless the commit may be aborted early. */
+        final @Nullable CommitIntents intents;
+
         long deadlineNanos;
 
         PendingCommit(
@@ -145,7 +145,9 @@ final @Nullable CommitIntents intents;
             this.clientIdentity = connection.client.getClientIdentity();
             this.gate = gate;
             this.message = message;
-            this.intents = site.config.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message) ? CommitIntents.of(message) : null;
+            this.intents = site.config.isEarlyAbortEnabled() && CommitIntents.hasExposedRows(message)
+                    ? CommitIntents.of(message)
+                    : null;
             this.deadlineNanos = gate.getAnswerStartNanos() + site.timeouts.getAnswerNanos();
         }
 

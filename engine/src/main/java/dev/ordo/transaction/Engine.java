@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.coordinator.contention.CommitIntents;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
@@ -9,7 +8,7 @@ import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
-
+import dev.ordo.coordinator.contention.CommitIntents;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
@@ -322,9 +321,9 @@ public final class Engine implements AutoCloseable {
 
     private void handlePublishedMessage(DecodedEntry entry, Message message, Outcome outcome, long nowNanos) {
         int originSiteId = entry.getOriginId();
-site.intents.handleMessage(message, outcome, originSiteId, nowNanos);
-if (message instanceof Message.Commit) {
-countOutcome(outcome);
+        site.intents.handleMessage(message, outcome, originSiteId, nowNanos);
+        if (message instanceof Message.Commit) {
+            countOutcome(outcome);
         } else if (message instanceof Message.Lease lease) {
             site.attachments.handleLease(originSiteId, lease, nowNanos);
             if (!ReplicaTable.isReplicaId(originSiteId)
@@ -349,12 +348,11 @@ countOutcome(outcome);
         } else if (outcome instanceof Outcome.Replayed replayed) {
             site.counters.replayed.increment();
             site.hotRows.countReplay(replayed.conflictKey());
-            
+
         } else {
             site.counters.aborted.increment();
             if (outcome instanceof Outcome.Conflict conflict) {
                 site.hotRows.countAbort(conflict.key());
-                
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.RowIds;
@@ -15,10 +14,8 @@ import dev.ordo.coordinator.consistency.LeaseKeeper;
 import dev.ordo.coordinator.consistency.PeerProgress;
 import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.coordinator.consistency.SeqnoWaiters;
-
-
 import dev.ordo.coordinator.contention.HotRows;
-
+import dev.ordo.coordinator.contention.RowIntents;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
@@ -109,7 +106,7 @@ final class SiteServices {
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(
                 config.siteId(), store, progress, scheduler, submitter, counters, config.initialWindowBytes());
-intents = new RowIntents(config.siteId(), scheduler, submitter);
+        intents = new RowIntents(config.siteId(), scheduler, submitter);
         sequences = new SequenceBlocks(scheduler, submitter);
         replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());
         seqnoWaiters = new SeqnoWaiters(store, scheduler);

@@ -4,25 +4,19 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.RowVersions;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
-import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.WouldBlockException;
-import dev.ordo.transaction.activity.HeapEstimates;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,24 +36,13 @@ public final class Transaction {
     }
 
     private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(1);
-    private static final int MAX_BUFFERED_ROW_COUNT = 1000;
-    private static final int MAX_BUFFERED_BYTES = 1 << 20;
-
-    /** A transaction whose results exceed this size stops keeping them, and is not replayed. */
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
-
-    /** The same for its parameters and the plans of its long statements. */
-    private static final int MAX_CAPTURED_BYTES = 8 << 20;
-
-    /** Shorter statements usually share a cached plan. */
-    private static final int LONG_TEXT_LENGTH = 2048;
 
     private final Connection connection;
     private final SiteServices site;
     private final ReadGate gate;
     private final GrowthGate growthGate = new GrowthGate();
     private final OriginContext context;
-    private final Reexecution reexecution;
+    private final StatementExecutor executor;
     private TransactionOptions options;
 
     /** Null before the first statement, and after the end. */
@@ -77,8 +60,6 @@ public final class Transaction {
     /** Whether the snapshot was taken without a lease. A later lease does not make it current. */
     private boolean isSnapshotStale;
 
-    private long retainedByteCount;
-    private long capturedByteCount;
     private boolean isEnded;
 
     /** Whether DML or DDL has run, even on no row. A query counts only by its writes: it may just call nextval. */
@@ -89,16 +70,13 @@ public final class Transaction {
     /** The request id that the snapshot showed to be unused. */
     private @Nullable String checkedRequestId;
 
-    /** The streaming results that hold memory, or null if there has been none. */
-    private @Nullable List<Remainder> openRemainders;
-
     Transaction(Connection connection, TransactionOptions options) {
         this.connection = connection;
         this.site = connection.site;
         this.options = options;
         this.gate = new ReadGate(connection);
         this.context = new OriginContext(connection);
-        this.reexecution = new Reexecution(site, context);
+        this.executor = new StatementExecutor(site, context);
     }
 
     public TransactionOptions getOptions() {
@@ -140,9 +118,7 @@ public final class Transaction {
 
     /** Returns an estimate of the heap that it holds outside the site's budget for transactions. */
     public long getUnreservedBytes() {
-        return Math.min(retainedByteCount, MAX_RETAINED_BYTES)
-                + Math.min(capturedByteCount, MAX_CAPTURED_BYTES)
-                + (recording == null ? 0 : recording.getUnreservedByteCount());
+        return executor.getHeldByteCount() + (recording == null ? 0 : recording.getUnreservedByteCount());
     }
 
     /** Returns the number of keys written so far. */
@@ -168,17 +144,7 @@ public final class Transaction {
     /** Replaces the options. After the first statement, only a change to read-only, or of an unused request id, is allowed. */
     public void setOptions(TransactionOptions newOptions) {
         if (recording != null && !newOptions.equals(options)) {
-            TransactionOptions allowedOptions = new TransactionOptions(
-                    options.consistency(),
-                    options.minSeqno(),
-                    (hasRunUpdate() ? options : newOptions).requestId(),
-                    options.isReadOnly() || newOptions.isReadOnly());
-            if (!newOptions.equals(allowedOptions)) {
-                throw new SqlException(
-                        SqlState.ACTIVE_SQL_TRANSACTION,
-                        "read-write mode, ordo.read_mode and ordo.min_seqno must be set before the transaction's first"
-                                + " query, and ordo.request_id before its first update");
-            }
+            options.checkChange(newOptions, hasRunUpdate());
             recording.setWriteForbidden(newOptions.isReadOnly());
         }
         options = newOptions;
@@ -201,7 +167,7 @@ public final class Transaction {
         boolean isConfirmed = isStateConfirmed();
         try {
             if (current != null) {
-                return runGuarded(current, mode, () -> operation.run(current, context));
+                return executor.runGuarded(current, mode, () -> operation.run(current, context));
             }
             return site.readLatest(mode, transaction -> {
                 context.beginStatement(transaction, mode);
@@ -235,10 +201,8 @@ public final class Transaction {
             site.admission.checkFirstWrite();
         }
         retry = null;
-        QueryResult result = runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
-        if (mode == ReadMode.BLOCKING) {
-            site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
-        }
+        QueryResult result =
+                executor.runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
         if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
             // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
             boolean isSchemaChange = current.hasStructuralWrites() && !current.hasReadRows() && !statement.isDdl();
@@ -249,42 +213,15 @@ public final class Transaction {
         if (isUpdate) {
             growthGate.recordUpdate(result.isBuffered() ? result.getCommandTag() : "");
         }
-        if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
-            String text = statement.getText();
-            capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
-                    + (text.length() > LONG_TEXT_LENGTH ? HeapEstimates.estimatePlanBytes(text) : 0);
-            if (capturedByteCount > MAX_CAPTURED_BYTES) {
-                current.disableReplay("the statements and parameters exceed maxByteCount=" + MAX_CAPTURED_BYTES);
-            }
-        }
-        endStep(statement, parameters, current, result);
-
+        executor.completeStatement(statement, parameters, current, result);
         return result;
-    }
-
-    private void endStep(
-            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
-        CapturedStatement captured =
-                current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
-        current.filteredScans.endStatement(statement, () -> context.captureInputs(statement, parameters, result));
-        current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
-        if ((captured == null || context.isDenied()) && current.isRecording() && current.isReplayable()) {
-            current.conflictReport.addUnreplayableStatement(statement);
-        }
-        if (captured != null && context.isDenied()) {
-            reexecution.addDeniedStatement(current, captured);
-        }
     }
 
     /** Returns whether the statements so far have the same results on the latest snapshot, which then replaces theirs. */
     private boolean tryReexecute() {
-        RecordingTransaction replacement =
-                reexecution.tryReplace(Objects.requireNonNull(recording), (statement, parameters, target, mode) -> {
-                    QueryResult result = runGuarded(target, mode, () -> runStatement(statement, parameters, target));
-                    endStep(statement, parameters, target, result);
-                    return result;
-                });
+        RecordingTransaction replacement = executor.tryReexecute(Objects.requireNonNull(recording));
         recording = replacement != null ? replacement : recording;
+        snapshotSeqno = recording.getSnapshotSeqno();
         return replacement != null;
     }
 
@@ -300,7 +237,7 @@ public final class Transaction {
     public <T extends @Nullable Object> T runOperation(Operation<T> operation, boolean isUpdate, ReadMode mode) {
         RecordingTransaction current = enterStatement(isUpdate, mode);
         retry = null;
-        T result = runGuarded(current, mode, () -> operation.run(current, context));
+        T result = executor.runGuarded(current, mode, () -> operation.run(current, context));
         hasRunUpdate |= isUpdate;
         if (isUpdate) {
             growthGate.recordUpdate("");
@@ -330,7 +267,7 @@ public final class Transaction {
         RecordingTransaction current = recording;
         return current == null
                 || !hasWrites()
-                || runGuarded(current, ReadMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
+                || executor.runGuarded(current, ReadMode.BLOCKING, () -> RowVersions.areCurrent(versions, current));
     }
 
     /** Returns the effect of SET CONSTRAINTS so far. */
@@ -388,7 +325,7 @@ public final class Transaction {
      * a {@link SqlException}. After success, see {@link QueryResult#getReplayedResult} for the held results.
      */
     public CompletableFuture<Long> commit(ReadMode mode) {
-        if (recording != null && hasWrites() && reexecution.isNeededToCommit(recording, mode)) {
+        if (recording != null && hasWrites() && executor.needsReexecution(recording, mode)) {
             if (mode == ReadMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
             }
@@ -413,10 +350,10 @@ public final class Transaction {
             growthGate.checkCommit(site.cluster);
             // Replay finds the role by its name, which may denote another role by now.
             connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
-            closeRemainders();
+            executor.closeStreamingResults();
             current.closeCursors(0);
             if (context.hasDeferredChecks()) {
-                runGuarded(current, mode, () -> checkDeferredConstraints(current));
+                executor.runGuarded(current, mode, () -> checkDeferredConstraints(current));
                 current.endStep(null, "it is the check of a deferred constraint");
             }
             if (hasSavepoints) {
@@ -451,7 +388,7 @@ public final class Transaction {
     /** Ends the transaction without effect. It does nothing if the transaction has ended, or is committing. */
     public void rollback() {
         isEnded = true;
-        closeRemainders();
+        executor.closeStreamingResults();
         if (recording != null) {
             recording.releaseSnapshot();
             recording.releaseResources();
@@ -525,8 +462,7 @@ public final class Transaction {
     }
 
     private void advanceSnapshot(RecordingTransaction current, ReadMode mode) {
-        if ((openRemainders == null || openRemainders.isEmpty())
-                && Objects.requireNonNull(advance).tryAdvance(current, mode)) {
+        if (!executor.hasStreamingResults() && Objects.requireNonNull(advance).tryAdvance(current, mode)) {
             snapshotSeqno = current.getSnapshotSeqno();
             if (checkedRequestId != null) {
                 checkedRequestId = null;
@@ -549,34 +485,10 @@ public final class Transaction {
         return recording;
     }
 
-    /** Runs work as one statement: all of its writes or none, and no trace at all if it would block. */
-    private <T extends @Nullable Object> T runGuarded(RecordingTransaction current, ReadMode mode, Supplier<T> work) {
-        current.beginStatement(mode);
-        context.beginStatement(current, mode);
-        try {
-            T result = work.get();
-            context.endStatement();
-            return result;
-        } catch (WouldBlockException e) {
-            current.undoStatement();
-            context.undoStatement();
-            throw e;
-        } catch (RuntimeException | StackOverflowError e) {
-            current.failStatement();
-            context.endStatement();
-            if (e instanceof SnapshotExpiredException expired) {
-                throw createSnapshotExpiredError(expired);
-            }
-            throw e;
-        } finally {
-            site.memory.release(context.takeReservedByteCount());
-        }
-    }
-
     /** Runs statement, and again on the latest state if its SKIP LOCKED has met rows that are newer than the snapshot. */
     private QueryResult runOnCurrentCandidates(
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
-        QueryResult result = runStatement(statement, parameters, current);
+        QueryResult result = executor.runStatement(statement, parameters, current);
         if (!current.hasOutdatedCandidates()
                 || !result.isBuffered()
                 || !context.isRepeatable()
@@ -589,100 +501,6 @@ public final class Transaction {
         current.beginStatement(mode);
         context.beginStatement(current, mode);
         advanceSnapshot(current, mode);
-        return runStatement(statement, parameters, current);
-    }
-
-    private QueryResult runStatement(
-            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
-        StatementResult source = statement.execute(parameters, current, context);
-        List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
-        long byteCount = 0;
-        for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
-            rows.add(row);
-            byteCount += HeapEstimates.estimateRowBytes(row);
-            if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
-                if (current.getReadMode() == ReadMode.NON_BLOCKING) {
-                    throw WouldBlockException.INSTANCE;
-                }
-                // Its later reads interleave with those of other statements.
-                current.disableReplay("a result exceeds maxRowCount=" + MAX_BUFFERED_ROW_COUNT + " or maxByteCount="
-                        + MAX_BUFFERED_BYTES);
-                return new QueryResult(
-                        new BufferedResult(rows, rows.size(), ""), byteCount, new Remainder(source, current));
-            }
-        }
-        BufferedResult buffered = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
-        source.close();
-        current.closeStatementCursors();
-        retainedByteCount += byteCount;
-        if (retainedByteCount > MAX_RETAINED_BYTES) {
-            current.disableReplay("the results exceed maxByteCount=" + MAX_RETAINED_BYTES);
-        }
-        return new QueryResult(buffered, byteCount, null);
-    }
-
-    private void closeRemainders() {
-        while (openRemainders != null && !openRemainders.isEmpty()) {
-            openRemainders.getLast().close();
-        }
-    }
-
-    private static SqlException createSnapshotExpiredError(SnapshotExpiredException cause) {
-        return new SqlException(
-                        SqlState.SERIALIZATION_FAILURE, "transaction aborted: its snapshot has been reclaimed", cause)
-                .withHint("Retry the transaction, and keep it shorter.");
-    }
-
-    /** The rows of a large result that have not been produced yet. */
-    private final class Remainder implements StatementResult {
-        private final StatementResult source;
-        private final RecordingTransaction owner;
-        private long reservedByteCount = context.takeReservedByteCount();
-
-        /** A query does not see what its transaction writes while its rows are being fetched. */
-        private final int visibleWriteCount = getWriteCount();
-
-        Remainder(StatementResult source, RecordingTransaction owner) {
-            this.source = source;
-            this.owner = owner;
-            openRemainders = openRemainders != null ? openRemainders : new ArrayList<>();
-            openRemainders.add(this);
-        }
-
-        @Override
-        public @Nullable Object @Nullable [] nextRow() {
-            if (isEnded) {
-                throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the transaction of this result has ended");
-            }
-            owner.setReadMode(ReadMode.BLOCKING);
-            owner.setVisibleWriteCount(visibleWriteCount);
-            context.allowBlocking();
-            try {
-                return source.nextRow();
-            } catch (SnapshotExpiredException e) {
-                throw createSnapshotExpiredError(e);
-            } finally {
-                owner.setVisibleWriteCount(Integer.MAX_VALUE);
-                reservedByteCount += context.takeReservedByteCount();
-            }
-        }
-
-        @Override
-        public long getRowCount() {
-            return source.getRowCount();
-        }
-
-        @Override
-        public String getCommandTag() {
-            return source.getCommandTag();
-        }
-
-        @Override
-        public void close() {
-            source.close();
-            site.memory.release(reservedByteCount);
-            reservedByteCount = 0;
-            Objects.requireNonNull(openRemainders).remove(this);
-        }
+        return executor.runStatement(statement, parameters, current);
     }
 }

@@ -12,9 +12,9 @@ import jakarta.persistence.Id;
 import jakarta.persistence.LockModeType;
 import jakarta.persistence.ManyToOne;
 import jakarta.persistence.PersistenceException;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -22,14 +22,13 @@ import java.util.stream.IntStream;
 import org.hibernate.Session;
 import org.hibernate.SessionFactory;
 import org.hibernate.jpa.HibernatePersistenceConfiguration;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The usual checkouts of two ORMs, on one row with an escrow column, from three sites at once. */
-class EscrowCheckoutTest {
+class EscrowCheckoutTest extends SingleSiteFixture {
     private static final int SITE_COUNT = 3;
     private static final int BUYER_COUNT = 24;
 
@@ -37,9 +36,6 @@ class EscrowCheckoutTest {
     private static final int FIRST_ORDER_COUNT = 10;
 
     private static final int CAPACITY = BUYER_COUNT * FIRST_ORDER_COUNT + 31;
-
-    private static TestCluster cluster;
-    private static Program program;
 
     @Entity(name = "Event")
     static class Event {
@@ -63,50 +59,31 @@ class EscrowCheckoutTest {
         int price;
     }
 
+    @Override
+    TestCluster startCluster() throws IOException, InterruptedException {
+        return TestCluster.startWithDelays(SITE_COUNT);
+    }
+
     @BeforeAll
-    static void startSites() throws Exception {
-        cluster = TestCluster.startWithDelays(SITE_COUNT);
-        program = new Program(
-                cluster.getDirectory(),
-                Map.of(
-                        "PGHOST",
-                        "127.0.0.1",
-                        "PGPORT",
-                        Integer.toString(cluster.getPort(1)),
-                        "PGUSER",
-                        "ordo",
-                        "PGPASSWORD",
-                        TestCluster.PASSWORD,
-                        "PGAPPNAME",
-                        "shop"));
-        runSql("""
+    void createTables() throws Exception {
+        runPsql("""
                 CREATE TABLE event (id int PRIMARY KEY, price int, capacity int, sold int CHECK (sold <= capacity));
                 CREATE TABLE booking (id bigserial PRIMARY KEY, price int,
                     event_id int REFERENCES event DEFERRABLE INITIALLY DEFERRED);
                 ALTER TABLE event ALTER COLUMN sold SET (escrow = true)""");
         // The checkouts run on the restored schema.
         program.run("pg_dump", "-f", "dump.sql");
-        runSql("DROP TABLE booking, event");
+        runPsql("DROP TABLE booking, event");
         program.run("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", "dump.sql");
-    }
-
-    @AfterAll
-    static void stopSites() {
-        cluster.close();
     }
 
     @BeforeEach
     void resetEvent() throws Exception {
-        runSql("DELETE FROM booking; DELETE FROM event; INSERT INTO event VALUES (1, 25, " + CAPACITY + ", 0)");
+        runPsql("DELETE FROM booking; DELETE FROM event; INSERT INTO event VALUES (1, 25, " + CAPACITY + ", 0)");
     }
 
-    private static String runSql(String sql) throws Exception {
-        return program.run("psql", "-X", "-At", "-v", "ON_ERROR_STOP=1", "-c", sql)
-                .strip();
-    }
-
-    private static void assertSoldOut() throws Exception {
-        assertThat(runSql("SELECT sold, (SELECT count(*) FROM booking) FROM event"))
+    private void assertSoldOut() throws Exception {
+        assertThat(runPsql("SELECT sold, (SELECT count(*) FROM booking) FROM event"))
                 .isEqualTo(CAPACITY + "|" + CAPACITY);
     }
 
@@ -120,7 +97,7 @@ class EscrowCheckoutTest {
 
         assertThat(program.run(
                         "/usr/bin/python3",
-                        SingleSiteFixture.getResourcePath("django_checkout.py"),
+                        getResourcePath("django_checkout.py"),
                         checkout,
                         ports,
                         Integer.toString(BUYER_COUNT),
@@ -133,7 +110,7 @@ class EscrowCheckoutTest {
     @ValueSource(booleans = {false, true})
     void hibernateSellsExactlyTheCapacity(boolean locksRow) throws Exception {
         List<SessionFactory> sites = IntStream.rangeClosed(1, SITE_COUNT)
-                .mapToObj(EscrowCheckoutTest::createSessionFactory)
+                .mapToObj(this::createSessionFactory)
                 .toList();
         try {
             int saleCount = runBuyers(sites, site -> {
@@ -152,10 +129,11 @@ class EscrowCheckoutTest {
         }
     }
 
-    private static SessionFactory createSessionFactory(int site) {
+    /** Connects under psql's name, as Django does here, so that all three are one client and see each other's commits. */
+    private SessionFactory createSessionFactory(int site) {
         return new HibernatePersistenceConfiguration("shop")
                 .managedClasses(Event.class, Booking.class)
-                .jdbcUrl("jdbc:postgresql://127.0.0.1:%d/ordo?user=ordo&password=%s&ApplicationName=shop"
+                .jdbcUrl("jdbc:postgresql://127.0.0.1:%d/ordo?user=ordo&password=%s&ApplicationName=psql"
                         .formatted(cluster.getPort(site), TestCluster.PASSWORD))
                 .createEntityManagerFactory();
     }

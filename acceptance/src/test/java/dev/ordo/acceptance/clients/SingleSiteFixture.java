@@ -18,7 +18,7 @@ abstract class SingleSiteFixture {
 
     @BeforeAll
     final void startSite() throws IOException, InterruptedException {
-        cluster = TestCluster.start(1);
+        cluster = startCluster();
         jdbcUrl = "jdbc:postgresql://127.0.0.1:%d/ordo?user=ordo&password=%s"
                 .formatted(cluster.getPort(1), TestCluster.PASSWORD);
         program = new Program(
@@ -36,6 +36,11 @@ abstract class SingleSiteFixture {
                         "ordo",
                         "NODE_PATH",
                         cluster.getDirectory().resolve("node_modules").toString()));
+    }
+
+    /** A subclass may start further sites. The programs connect to the first. */
+    TestCluster startCluster() throws IOException, InterruptedException {
+        return TestCluster.start(1);
     }
 
     @AfterAll

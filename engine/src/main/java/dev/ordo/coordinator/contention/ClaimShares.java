@@ -4,12 +4,7 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.executor.TableLayout;
-import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
 import dev.ordo.statemachine.Hashes;
-import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Read;
-import dev.ordo.statemachine.Step;
-import java.nio.ByteBuffer;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -81,7 +76,6 @@ final class ClaimShares {
             long sites = contenders.otherSites | 1L << originSiteId;
             contenders.otherSites = sites;
         }
-        
     }
 
     /** Uses rendezvous hashing, so that a contender that comes or goes moves only its own share. */

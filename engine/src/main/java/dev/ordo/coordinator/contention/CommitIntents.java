@@ -1,12 +1,13 @@
 package dev.ordo.coordinator.contention;
 
-import java.util.ArrayList;
 import dev.ordo.statemachine.Invocation;
-import java.util.List;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.Write;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * What a commit in flight means for other transactions. Rows that its client has not seen, or only for their escrow columns,
  * are left out: replay resolves those conflicts.
@@ -15,12 +16,14 @@ import dev.ordo.statemachine.Write;
  * @param turnKeys the keys of those rows, and the starts of the ranges that it changes after its client has seen them
  * @param claimedKeys the rows that it has claimed with SKIP LOCKED
  */
-public record CommitIntents(long snapshotSeqno, List<Write> exposedWrites, List<byte[]> turnKeys, List<byte[]> claimedKeys) {
+public record CommitIntents(
+        long snapshotSeqno, List<Write> exposedWrites, List<byte[]> turnKeys, List<byte[]> claimedKeys) {
     /** The further reads of a larger transaction are left to certification. */
     static final int MAX_READ_COUNT = 64;
 
     public static CommitIntents of(Message.Commit commit) {
-        CommitIntents intents = new CommitIntents(commit.snapshotSeqno(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        CommitIntents intents =
+                new CommitIntents(commit.snapshotSeqno(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         List<Read> exposedRows = new ArrayList<>();
         int rangeCount = 0;
         for (Step step : commit.steps()) {
@@ -46,7 +49,9 @@ public record CommitIntents(long snapshotSeqno, List<Write> exposedWrites, List<
     }
 
     private static boolean writesIn(Message.Commit commit, Read range) {
-        return commit.steps().stream().flatMap(step -> step.writes().stream()).anyMatch(write -> range.coversKey(write.key()));
+        return commit.steps().stream()
+                .flatMap(step -> step.writes().stream())
+                .anyMatch(write -> range.coversKey(write.key()));
     }
 
     /** Returns whether the client has received rows, which replay must reproduce. */

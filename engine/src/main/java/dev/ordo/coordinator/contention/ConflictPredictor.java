@@ -6,7 +6,6 @@ import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.Step;
-import dev.ordo.statemachine.Write;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -14,11 +13,7 @@ import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.storage.WouldBlockException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +86,7 @@ public final class ConflictPredictor {
         @Override
         public @Nullable VersionedValue get(byte[] key, ReadMode mode) {
             VersionedValue row = latest.get(key, mode);
-return row == null ? null : intents.predictRow(key, row);
+            return row == null ? null : intents.predictRow(key, row);
         }
 
         @Override

@@ -1,20 +1,20 @@
 package dev.ordo.coordinator.contention;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import dev.ordo.statemachine.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.ordo.statemachine.Outcome;
 import dev.ordo.coordinator.Scheduler;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.storage.VersionedValue;
-import dev.ordo.statemachine.Write;
 import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.VersionedValue;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each contended row: which transaction has claimed it, which writes of it are in flight, and which sites wait for a
@@ -26,7 +26,10 @@ public final class RowIntents {
     /** A write that commits only if its row is unchanged since snapshotSeqno. */
     private record PendingWrite(Object owner, long snapshotSeqno, Write write) {}
 
-    private record Intent(@Nullable Object claimOwner, List<PendingWrite> pendingWrites, @Nullable TurnQueue turns) {
+    private record Intent(
+            @Nullable Object claimOwner,
+            List<PendingWrite> pendingWrites,
+            @Nullable TurnQueue turns) {
         static final Intent NONE = new Intent(null, List.of(), null);
 
         Intent withClaimOwner(@Nullable Object owner) {
@@ -82,7 +85,10 @@ public final class RowIntents {
     public void addLocalCommit(CommitIntents commit, Object owner) {
         for (Write write : commit.exposedWrites()) {
             PendingWrite added = new PendingWrite(owner, commit.snapshotSeqno(), write);
-            updateIntent(write.key(), intent -> intent.withPendingWrites(Stream.concat(intent.pendingWrites().stream(), Stream.of(added))));
+            updateIntent(
+                    write.key(),
+                    intent ->
+                            intent.withPendingWrites(Stream.concat(intent.pendingWrites().stream(), Stream.of(added))));
         }
     }
 
@@ -98,7 +104,10 @@ public final class RowIntents {
 
     public void removeCommit(CommitIntents commit, Object owner) {
         for (Write write : commit.exposedWrites()) {
-            updateIntent(write.key(), intent -> intent.withPendingWrites(intent.pendingWrites().stream().filter(pending -> !pending.owner().equals(owner))));
+            updateIntent(
+                    write.key(),
+                    intent -> intent.withPendingWrites(intent.pendingWrites().stream()
+                            .filter(pending -> !pending.owner().equals(owner))));
         }
         commit.claimedKeys().forEach(key -> releaseClaim(key, owner));
     }
@@ -144,7 +153,10 @@ public final class RowIntents {
         }
         if (message instanceof Message.RequestTurn request) {
             openTurnQueue(request.key()).handleRequest(originSiteId, nowNanos);
-        } else if (!turnKeys.isEmpty() && message instanceof Message.Commit commit && outcome.isCommitted() && CommitIntents.hasExposedRows(commit)) {
+        } else if (!turnKeys.isEmpty()
+                && message instanceof Message.Commit commit
+                && outcome.isCommitted()
+                && CommitIntents.hasExposedRows(commit)) {
             for (byte[] key : CommitIntents.of(commit).turnKeys()) {
                 TurnQueue turns = getIntent(key).turns();
                 if (turns != null) {
@@ -170,8 +182,12 @@ public final class RowIntents {
     }
 
     private TurnQueue openTurnQueue(byte[] key) {
-        return Objects.requireNonNull(updateIntent(key, intent ->
-                turnKeys.add(ByteBuffer.wrap(key)) ? intent.withTurns(new TurnQueue(siteId, scheduler.getNanoTime())) : intent).turns());
+        return Objects.requireNonNull(updateIntent(
+                        key,
+                        intent -> turnKeys.add(ByteBuffer.wrap(key))
+                                ? intent.withTurns(new TurnQueue(siteId, scheduler.getNanoTime()))
+                                : intent)
+                .turns());
     }
 
     private Intent getIntent(byte[] key) {

@@ -1,11 +1,6 @@
 package dev.ordo.coordinator.contention;
 
-import dev.ordo.coordinator.Scheduler;
-import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.statemachine.Message;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -60,7 +55,9 @@ final class TurnQueue {
             firstAbortNanos = nowNanos;
         }
         lastAbortNanos = nowNanos;
-        if (++abortCount < STARVATION_ABORT_COUNT || nowNanos - firstAbortNanos < STARVATION_NANOS || waitingSiteIds.contains(siteId)) {
+        if (++abortCount < STARVATION_ABORT_COUNT
+                || nowNanos - firstAbortNanos < STARVATION_NANOS
+                || waitingSiteIds.contains(siteId)) {
             return false;
         }
         abortCount = 0;
@@ -99,6 +96,8 @@ final class TurnQueue {
             waitingSiteIds.remove();
             turnStartNanos = nowNanos;
         }
-        return !waitingSiteIds.isEmpty() || nowNanos - nextAnswerNanos < 0 || (abortCount > 0 && nowNanos - lastAbortNanos <= MAX_ABORT_GAP_NANOS);
+        return !waitingSiteIds.isEmpty()
+                || nowNanos - nextAnswerNanos < 0
+                || (abortCount > 0 && nowNanos - lastAbortNanos <= MAX_ABORT_GAP_NANOS);
     }
 }

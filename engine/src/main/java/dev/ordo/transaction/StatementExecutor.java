@@ -1,0 +1,164 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.BufferedResult;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.HeapEstimates;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements of one transaction: each atomically, with its result buffered or streamed, and recorded as a step. */
+final class StatementExecutor {
+    private static final int MAX_BUFFERED_ROW_COUNT = 1000;
+    private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+    /** A transaction whose results exceed this size stops keeping them, and is not replayed. */
+    private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    /** The same for its parameters and the plans of its long statements. */
+    private static final int MAX_CAPTURED_BYTES = 8 << 20;
+
+    /** Shorter statements usually share a cached plan. */
+    private static final int LONG_TEXT_LENGTH = 2048;
+
+    private final SiteServices site;
+    private final OriginContext context;
+    private final Reexecution reexecution;
+    private final List<StreamingResult> streamingResults = new ArrayList<>();
+    private long retainedByteCount;
+    private long capturedByteCount;
+
+    StatementExecutor(SiteServices site, OriginContext context) {
+        this.site = site;
+        this.context = context;
+        this.reexecution = new Reexecution(site, context);
+    }
+
+    /** Returns an estimate of the heap that the statements' inputs and results take. */
+    long getHeldByteCount() {
+        return Math.min(retainedByteCount, MAX_RETAINED_BYTES) + Math.min(capturedByteCount, MAX_CAPTURED_BYTES);
+    }
+
+    /** Runs work as one statement: all of its writes or none, and no trace at all if it would block. */
+    <T extends @Nullable Object> T runGuarded(RecordingTransaction current, ReadMode mode, Supplier<T> work) {
+        current.beginStatement(mode);
+        context.beginStatement(current, mode);
+        try {
+            T result = work.get();
+            context.endStatement();
+            return result;
+        } catch (WouldBlockException e) {
+            current.undoStatement();
+            context.undoStatement();
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            current.failStatement();
+            context.endStatement();
+            if (e instanceof SnapshotExpiredException expired) {
+                throw createSnapshotExpiredError(expired);
+            }
+            throw e;
+        } finally {
+            site.memory.release(context.takeReservedByteCount());
+        }
+    }
+
+    QueryResult runStatement(PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
+        StatementResult source = statement.execute(parameters, current, context);
+        List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
+        long byteCount = 0;
+        for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
+            rows.add(row);
+            byteCount += HeapEstimates.estimateRowBytes(row);
+            if (rows.size() > MAX_BUFFERED_ROW_COUNT || byteCount > MAX_BUFFERED_BYTES) {
+                if (current.getReadMode() == ReadMode.NON_BLOCKING) {
+                    throw WouldBlockException.INSTANCE;
+                }
+                // Its later reads interleave with those of other statements.
+                current.disableReplay("a result exceeds maxRowCount=" + MAX_BUFFERED_ROW_COUNT + " or maxByteCount="
+                        + MAX_BUFFERED_BYTES);
+                return new QueryResult(
+                        new BufferedResult(rows, rows.size(), ""),
+                        byteCount,
+                        new StreamingResult(source, current, context, site.memory, streamingResults));
+            }
+        }
+        BufferedResult buffered = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
+        source.close();
+        current.closeStatementCursors();
+        retainedByteCount += byteCount;
+        if (retainedByteCount > MAX_RETAINED_BYTES) {
+            current.disableReplay("the results exceed maxByteCount=" + MAX_RETAINED_BYTES);
+        }
+        return new QueryResult(buffered, byteCount, null);
+    }
+
+    /** Makes the statement that has just run a step of current. */
+    void completeStatement(
+            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
+        if (current.getReadMode() == ReadMode.BLOCKING) {
+            site.longStatements.recordExecution(statement, context.isLong() || !result.isBuffered());
+        }
+        if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
+            String text = statement.getText();
+            capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
+                    + (text.length() > LONG_TEXT_LENGTH ? HeapEstimates.estimatePlanBytes(text) : 0);
+            if (capturedByteCount > MAX_CAPTURED_BYTES) {
+                current.disableReplay("the statements and parameters exceed maxByteCount=" + MAX_CAPTURED_BYTES);
+            }
+        }
+        endStep(statement, parameters, current, result);
+    }
+
+    private void endStep(
+            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {
+        CapturedStatement captured =
+                current.isRecording() ? context.captureStatement(statement, parameters, result) : null;
+        current.filteredScans.endStatement(statement, () -> context.captureInputs(statement, parameters, result));
+        current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
+        if ((captured == null || context.isDenied()) && current.isRecording() && current.isReplayable()) {
+            current.conflictReport.addUnreplayableStatement(statement);
+        }
+        if (captured != null && context.isDenied()) {
+            reexecution.addDeniedStatement(current, captured);
+        }
+    }
+
+    boolean needsReexecution(RecordingTransaction current, ReadMode mode) {
+        return reexecution.isNeededToCommit(current, mode);
+    }
+
+    /** As {@link Reexecution#tryReplace}. */
+    @Nullable
+    RecordingTransaction tryReexecute(RecordingTransaction current) {
+        return reexecution.tryReplace(current, (statement, parameters, target, mode) -> {
+            QueryResult result = runGuarded(target, mode, () -> runStatement(statement, parameters, target));
+            endStep(statement, parameters, target, result);
+            return result;
+        });
+    }
+
+    boolean hasStreamingResults() {
+        return !streamingResults.isEmpty();
+    }
+
+    /** Call it when the transaction ends. */
+    void closeStreamingResults() {
+        while (hasStreamingResults()) {
+            streamingResults.getLast().invalidate();
+        }
+    }
+
+    static SqlException createSnapshotExpiredError(SnapshotExpiredException cause) {
+        return new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "transaction aborted: its snapshot has been reclaimed", cause)
+                .withHint("Retry the transaction, and keep it shorter.");
+    }
+}
