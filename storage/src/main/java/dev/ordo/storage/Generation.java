@@ -159,9 +159,9 @@ final class Generation {
         return table.find(key, hash);
     }
 
-    @Nullable
-    Node getFirst() {
-        return head.getNext();
+    /** Returns the nodes of the sealed generation, in key order. */
+    Iterable<Node> getSealedNodes() {
+        return nodeIndex.getNodes();
     }
 
     /** Returns the first node at or above {@code key}. */
@@ -216,7 +216,7 @@ final class Generation {
             return;
         }
         NodeTable largerTable = new NodeTable(table.getSlotCount() * 4);
-        for (Node existing = getFirst(); existing != null; existing = existing.getNext()) {
+        for (Node existing = head.getNext(); existing != null; existing = existing.getNext()) {
             largerTable.add(existing);
         }
         table = largerTable;

@@ -1,6 +1,10 @@
 package dev.ordo.storage;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,9 @@ final class NodeIndex {
         final @Nullable Block[] leaves;
 
         int count;
+        /** Keeps the compiler from removing the loads of a prefetch. */
+        @SuppressWarnings("UnusedVariable")
+        int prefetchSum;
 
         Block(int capacity, boolean isRoot) {
             words = new long[2 * capacity];
@@ -94,6 +101,27 @@ final class NodeIndex {
             }
         }
         return head;
+    }
+
+    /** Returns all nodes in key order, without the head. The writer must have finished. */
+    Iterable<Generation.Node> getNodes() {
+        List<Block> leaves = Arrays.stream(root.leaves, 0, root.count)
+                .map(Objects::requireNonNull)
+                .toList();
+        return Iterables.skip(Iterables.concat(Lists.transform(leaves, NodeIndex::prefetchNodes)), 1);
+    }
+
+    /** Loads a leaf's rows into the CPU caches. These misses overlap, unlike those of a walk along the list. */
+    private static List<Generation.Node> prefetchNodes(Block leaf) {
+        Generation.Node[] nodes = new Generation.Node[leaf.count];
+        int sum = 0;
+        for (int index = 0; index < nodes.length; index++) {
+            nodes[index] = Objects.requireNonNull(leaf.nodes[index]);
+            VersionedValue row = nodes[index].getNewest().row();
+            sum += nodes[index].key.length + (row == null ? 0 : row.value().length);
+        }
+        leaf.prefetchSum = sum;
+        return Arrays.asList(nodes);
     }
 
     /** Links {@code node}, whose key is new, into the list and adds it to the index. */

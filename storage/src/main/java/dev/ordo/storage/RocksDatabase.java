@@ -134,7 +134,7 @@ final class RocksDatabase implements AutoCloseable {
                 batch.deleteRange(deletion.from(), deletion.to());
                 deletedRanges.addDeletion(deletion);
             }
-            for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
+            for (Generation.Node node : generation.getSealedNodes()) {
                 VersionedValue row = node.getNewest().row();
                 if (row == null) {
                     batch.delete(node.key);

@@ -27,6 +27,11 @@ final class RocksResources implements AutoCloseable {
     static final long PRESSURE_START_COMPACTION_BYTES = 16_384 * MIB;
     static final long PRESSURE_FULL_COMPACTION_BYTES = 49_152 * MIB;
 
+    /** A compaction of level 0 rewrites most of the next level, so that level is kept small. */
+    private static final long MAX_FIRST_LEVEL_BYTES = 256 * MIB;
+    /** A compaction's inputs are deleted only after all its outputs are written. */
+    private static final long MAX_COMPACTION_BYTES = 512 * MIB;
+
     private static boolean isLibraryLoaded;
 
     static {
@@ -65,7 +70,6 @@ final class RocksResources implements AutoCloseable {
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
                 .setAllowConcurrentMemtableWrite(false)
-                .setMaxBackgroundJobs(4)
                 .setMaxOpenFiles(32)
                 .setTableCacheNumshardbits(0)
                 .setBytesPerSync(MIB)
@@ -90,7 +94,9 @@ final class RocksResources implements AutoCloseable {
         return register(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setWriteBufferSize(writeBufferBytes)
-                .setMaxBytesForLevelBase(BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes)
+                .setMaxBytesForLevelBase(Math.min(
+                        MAX_FIRST_LEVEL_BYTES, BackgroundPacing.MIN_LEVEL0_COMPACTION_FILES * writeBufferBytes))
+                .setMaxCompactionBytes(MAX_COMPACTION_BYTES)
                 .setTargetFileSizeBase(Math.min(64 * MIB, writeBufferBytes))
                 .setMaxWriteBufferNumber(4)
                 .setNumLevels(LAST_LEVEL + 1)

@@ -2,7 +2,6 @@ package dev.ordo.storage;
 
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -107,7 +106,10 @@ public final class RocksStore implements Store {
 
     @Override
     public void enableValueCompression() {
-        context.database().enableValueCompression(ForkJoinPool.commonPool());
+        context.database()
+                .enableValueCompression(task -> ThreadPriority.createBackgroundFactory("ordo-model-training")
+                        .newThread(task)
+                        .start());
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,28 +24,68 @@ final class SpilledGeneration implements AutoCloseable {
 
     final long sizeBytes;
     private final Arena arena = Arena.ofConfined();
-    private final Memtable versions;
+    /** Its sequence numbers are seqnos. */
+    private final EntryLog log;
+    /** The newest entry of each key, in key order. */
+    private final int[] newestEntries;
 
     SpilledGeneration(Generation generation, Path directory) throws IOException {
-        try (Memtable original = new Memtable(generation.getSizeBytes());
+        newestEntries = new int[generation.getNodeCount()];
+        try (Arena buffer = Arena.ofConfined();
                 FileChannel file = FileChannel.open(directory.resolve("spill"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
-            original.addAllVersions(generation);
-            for (MemorySegment part : original.getContent()) {
-                for (long offset = 0; offset < part.byteSize(); ) {
-                    long length = Math.min(MAX_WRITE_BYTES, part.byteSize() - offset);
-                    offset += file.write(part.asSlice(offset, length).asByteBuffer());
-                }
+            MemorySegment memory = buffer.allocate(generation.getSizeBytes() + 2 * Long.BYTES, Long.BYTES);
+            sizeBytes = appendVersions(generation, new EntryLog(memory));
+            for (long offset = 0; offset < sizeBytes; ) {
+                offset += file.write(memory.asSlice(offset, Math.min(MAX_WRITE_BYTES, sizeBytes - offset))
+                        .asByteBuffer());
             }
-            sizeBytes = file.position();
             MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, sizeBytes, arena);
-            versions = new Memtable(
-                    original, MemorySegment.ofAddress(mapping.address()).reinterpret(sizeBytes));
+            log = new EntryLog(MemorySegment.ofAddress(mapping.address()).reinterpret(sizeBytes));
         }
+    }
+
+    /** Returns the size of {@code target}. Only a key's newest entry holds the key. */
+    private long appendVersions(Generation generation, EntryLog target) {
+        int count = 0;
+        for (Generation.Node node : generation.getSealedNodes()) {
+            Generation.Version version = node.getNewest();
+            int entry = target.appendEntry(node.key, version.seqno(), version.row());
+            newestEntries[count++] = entry;
+            while ((version = version.older()) != null) {
+                int olderEntry = target.appendEntry(new byte[0], version.seqno(), version.row());
+                target.linkOlderEntry(entry, olderEntry);
+                entry = olderEntry;
+            }
+        }
+        return target.getSizeBytes();
+    }
+
+    /** As {@link MemtableIndex#iterateEntries}. */
+    private IntSupplier iterateEntries(byte @Nullable [] key, boolean reverse) {
+        int low = 0;
+        for (int high = newestEntries.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (key == null || log.compareKey(newestEntries[middle], key) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        int ceilingIndex = low;
+        return new IntSupplier() {
+            private int position = ceilingIndex;
+
+            @Override
+            public int getAsInt() {
+                int index = reverse ? --position : position++;
+                return index < 0 || index >= newestEntries.length ? EntryLog.NO_ENTRY : newestEntries[index];
+            }
+        };
     }
 
     /** Returns the rows at {@code seqno}, as if they were the last entries of a reader's RocksDB snapshot. */
     SortedRun getView(long seqno) {
-        return new View(versions, seqno);
+        return new View(this, seqno);
     }
 
     @Override
@@ -52,17 +93,18 @@ final class SpilledGeneration implements AutoCloseable {
         arena.close();
     }
 
-    private record View(Memtable versions, long seqno) implements SortedRun {
+    private record View(SpilledGeneration spilled, long seqno) implements SortedRun {
         @Override
         public @Nullable Entry findEntry(byte[] key, long filterHash, long sequenceNumber, ReadMode mode) {
-            Entry entry = versions.findEntry(key, filterHash, seqno, mode);
+            Entry entry =
+                    spilled.log.readVersion(spilled.iterateEntries(key, false).getAsInt(), key, seqno);
             return entry == null ? null : new Entry(sequenceNumber, entry.row());
         }
 
         @Override
         public EntryCursor openCursor(TreeCursor.Scan scan) {
-            EntryCursor cursor = versions.openCursor(
-                    new TreeCursor.Scan(scan.from(), scan.to(), scan.reverse(), seqno, scan.mode(), false));
+            EntryCursor cursor = spilled.log.openCursor(
+                    spilled.iterateEntries(scan.reverse() ? scan.to() : scan.from(), scan.reverse()), seqno);
             return new EntryCursor() {
                 @Override
                 public byte @Nullable [] readNextKey() {

@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param backgroundBytesPerSecond the limit on flush and compaction writes, which keeps log fsyncs fast. Without a
  *     backlog, a fifth of it applies
  * @param generationInterval how long the overlay collects rows for one RocksDB write
- * @param flushInterval the longest time between flushes, which bounds the log that a restart applies again
+ * @param flushInterval the longest time between flushes, which bounds the log that a restart applies again. Under heavy writes a quarter of it applies
  */
 public record StoreOptions(
         long blockCacheBytes,
@@ -32,7 +32,7 @@ public record StoreOptions(
     public static StoreOptions createDefault(long cacheBytes) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         return new StoreOptions(
-                cacheBytes / 8,
+                Math.min(cacheBytes / 8, 256 * MIB),
                 cacheBytes / 8 * 5,
                 Math.min(heapBytes / 16, 128 * MIB),
                 Math.min(heapBytes / 8, 512 * MIB),

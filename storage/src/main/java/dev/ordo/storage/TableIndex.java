@@ -2,18 +2,22 @@ package dev.ordo.storage;
 
 import static dev.ordo.storage.SegmentReader.FIXED_INT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * A table file's index block, in native memory. For each data block it has a separator, which is at or above the block's
  * keys and at or below the next block's. Every entry is a restart entry without a value length.
  *
- * <p>A dense array of samples narrows a search to a few adjacent cache lines of the index block.
+ * <p>A search tree holds each separator's word, which is its 8 bytes after the common prefix. Unless words are equal, a search
+ * loads one node of each level and nothing else.
  */
 final class TableIndex implements AutoCloseable {
-    private static final int SAMPLE_INTERVAL = 8;
+    private static final int FAN_OUT_BITS = 4;
+    private static final int SIZE_BITS = 24;
 
     private final MemorySegment memory;
     private final int tagBytes;
@@ -21,8 +25,14 @@ final class TableIndex implements AutoCloseable {
     private final long restartsOffset;
     /** What all separators begin with. */
     private final byte[] prefix;
-    /** For the last block of each interval, the separator's 8 bytes after the prefix. */
-    private final long[] samples;
+    /**
+     * The levels from the root down. Level {@code n} has the word of every {@code 16^n}th block. Level 0 follows each word
+     * with {@code offset << SIZE_BITS | size}, or with 0 for a block that is too large for that.
+     */
+    private final MemorySegment tree;
+
+    private final int rootLevel;
+    private final long leafStartIndex;
 
     /** Copies {@code content}, whose separators end with {@code tagBytes} that are not part of a key. */
     TableIndex(MemorySegment content, int tagBytes) {
@@ -32,8 +42,31 @@ final class TableIndex implements AutoCloseable {
         this.memory = NativeMemory.allocateCopy(content);
         this.tagBytes = tagBytes;
         this.prefix = blockCount == 0 ? new byte[0] : findPrefix();
-        this.samples = new long[blockCount / SAMPLE_INTERVAL];
-        Arrays.setAll(samples, index -> Keys.readWord(readSeparator((index + 1) * SAMPLE_INTERVAL - 1), prefix.length));
+        this.rootLevel = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(blockCount | 1)) / FAN_OUT_BITS;
+        this.tree = NativeMemory.allocateCopy(MemorySegment.ofArray(buildTree()));
+        this.leafStartIndex = tree.byteSize() / Long.BYTES - 2L * blockCount;
+    }
+
+    private long[] buildTree() {
+        LongStream.Builder elements = LongStream.builder();
+        for (int level = rootLevel; level >= 0; level--) {
+            int interval = 1 << (level * FAN_OUT_BITS);
+            for (int index = interval - 1; index < blockCount; index += interval) {
+                SegmentReader entry = openEntry(index);
+                long length = entry.readVarLong();
+                int suffixLength = (int) length - tagBytes - prefix.length;
+                elements.add(Keys.readWord(memory, entry.getOffset() + prefix.length, suffixLength));
+                if (level == 0) {
+                    entry.skipBytes(length);
+                    BlockFile.Handle handle = entry.readHandle();
+                    elements.add(
+                            handle.sizeBytes() >>> SIZE_BITS == 0
+                                    ? handle.offset() << SIZE_BITS | handle.sizeBytes()
+                                    : 0);
+                }
+            }
+        }
+        return elements.build().toArray();
     }
 
     private byte[] findPrefix() {
@@ -47,7 +80,7 @@ final class TableIndex implements AutoCloseable {
     }
 
     long getSizeBytes() {
-        return memory.byteSize();
+        return memory.byteSize() + tree.byteSize();
     }
 
     /** Returns the index of the first block whose separator is at or above {@code key}, or the block count. */
@@ -57,13 +90,11 @@ final class TableIndex implements AutoCloseable {
             return order < 0 ? 0 : blockCount;
         }
         long word = Keys.readWord(key, prefix.length);
-        int lowSample = countSamplesBelow(word);
-        int highSample = lowSample;
-        if (lowSample < samples.length && samples[lowSample] == word) {
-            highSample = word == -1 ? samples.length : countSamplesBelow(word + 1);
+        int low = countWordsBelow(word);
+        if (low == blockCount || tree.getAtIndex(JAVA_LONG, leafStartIndex + 2L * low) != word) {
+            return low;
         }
-        int low = lowSample * SAMPLE_INTERVAL;
-        for (int high = Math.min(blockCount, (highSample + 1) * SAMPLE_INTERVAL - 1); low < high; ) {
+        for (int high = word == -1 ? blockCount : countWordsBelow(word + 1); low < high; ) {
             int middle = (low + high) >>> 1;
             SegmentReader entry = openEntry(middle);
             int length = (int) entry.readVarLong() - tagBytes;
@@ -76,20 +107,28 @@ final class TableIndex implements AutoCloseable {
         return low;
     }
 
-    private int countSamplesBelow(long word) {
-        int low = 0;
-        for (int high = samples.length; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (Long.compareUnsigned(samples[middle], word) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
+    private int countWordsBelow(long word) {
+        int count = 0;
+        long levelStartIndex = 0;
+        for (int level = rootLevel; level >= 0; level--) {
+            int wordCount = blockCount >>> (level * FAN_OUT_BITS);
+            long stride = level == 0 ? 2 : 1;
+            count <<= FAN_OUT_BITS;
+            // A linear search lets the CPU load a node's cache lines in parallel.
+            while (count < wordCount
+                    && Long.compareUnsigned(tree.getAtIndex(JAVA_LONG, levelStartIndex + count * stride), word) < 0) {
+                count++;
             }
+            levelStartIndex += wordCount;
         }
-        return low;
+        return count;
     }
 
     BlockFile.Handle readHandle(int blockIndex) {
+        long packed = tree.getAtIndex(JAVA_LONG, leafStartIndex + 2L * blockIndex + 1);
+        if (packed != 0) {
+            return new BlockFile.Handle(packed >>> SIZE_BITS, packed & ((1 << SIZE_BITS) - 1));
+        }
         SegmentReader entry = openEntry(blockIndex);
         entry.skipBytes(entry.readVarLong());
         return entry.readHandle();
@@ -110,5 +149,6 @@ final class TableIndex implements AutoCloseable {
     @Override
     public void close() {
         NativeFunctions.freeMemory(memory);
+        NativeFunctions.freeMemory(tree);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,9 @@ final class WriteBehind implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(WriteBehind.class);
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CLOSING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    // From this size of unflushed generations, only this share of the flush interval applies.
+    private static final long BUSY_UNFLUSHED_BYTES = 64 << 20;
+    private static final double BUSY_INTERVAL_SHARE = 0.25;
 
     private final BaseSnapshot.Context context;
     private final RangeCacheUpdater rangeCacheUpdater;
@@ -44,6 +48,8 @@ final class WriteBehind implements Runnable {
     private final boolean toleratesDamagedRanges;
     private boolean hasMetDamagedRange;
     private long lastFlushNanos = System.nanoTime();
+    /** The size of the generations since the last flush began. A restart takes time in proportion to it. */
+    private long unflushedBytes;
 
     WriteBehind(
             BaseSnapshot.Context context,
@@ -134,6 +140,7 @@ final class WriteBehind implements Runnable {
 
     @Override
     public void run() {
+        ThreadPriority.lowerPriority(0);
         try {
             while (!stopping) {
                 writeUnlessDiskFull();
@@ -211,16 +218,20 @@ final class WriteBehind implements Runnable {
     }
 
     /**
-     * Writes to RocksDB and to the caches in parallel. After a failed write the caches are ahead of the latest base,
+     * Writes to RocksDB and to the caches, in parallel if there is a backlog. After a failed write the caches are ahead of the latest base,
      * which readers tolerate. No range is loaded until the generation is written again.
      */
     private void writeGeneration(Generation generation) {
-        CompletableFuture<Void> cacheUpdate = CompletableFuture.runAsync(() -> updateCaches(generation), cacheExecutor);
+        // One thread finds the rows in its CPU caches after the first pass, and takes one core from requests, not
+        // three.
+        Executor executor = sealed.size() > 1 ? cacheExecutor : Runnable::run;
+        CompletableFuture<Void> cacheUpdate = CompletableFuture.runAsync(() -> updateCaches(generation), executor);
         try {
             if (!context.tree().hasRoomFor(generation)) {
                 startFlush();
             }
-            context.tree().write(generation, cacheExecutor);
+            context.tree().write(generation, executor);
+            unflushedBytes += generation.getSizeBytes();
         } finally {
             cacheUpdate.join();
         }
@@ -230,7 +241,7 @@ final class WriteBehind implements Runnable {
     private void updateCaches(Generation generation) {
         generation.getRangeDeletions().forEach(rangeCacheUpdater::applyRangeDeletion);
         RowCache rowCache = context.rowCache();
-        for (Generation.Node node = generation.getFirst(); node != null; node = node.getNext()) {
+        for (Generation.Node node : generation.getSealedNodes()) {
             Generation.Version version = node.getNewest();
             rowCache.recordWrite(node.hash, generation.getLastSeqno());
             if (!rangeCacheUpdater.applyWrite(node.key, version.row(), version.seqno())
@@ -248,17 +259,20 @@ final class WriteBehind implements Runnable {
         compactionPressure = database.readCompactionPressure();
         long nowNanos = System.nanoTime();
         long seqno = database.readFlushedSeqno();
+        double intervalShare =
+                database.getFlushScale() * (unflushedBytes < BUSY_UNFLUSHED_BYTES ? 1 : BUSY_INTERVAL_SHARE);
         if (seqno != flushedSeqno) {
             flushedSeqno = seqno;
             lastFlushNanos = nowNanos;
         } else if (seqno < latestBase.seqno
-                && nowNanos - lastFlushNanos > (long) (options.flushInterval().toNanos() * database.getFlushScale())) {
+                && nowNanos - lastFlushNanos > (long) (options.flushInterval().toNanos() * intervalShare)) {
             startFlush();
         }
     }
 
     private void startFlush() {
         context.tree().startFlush();
+        unflushedBytes = 0;
         lastFlushNanos = System.nanoTime();
     }
 }

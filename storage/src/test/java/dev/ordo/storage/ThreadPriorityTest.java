@@ -1,4 +1,4 @@
-package dev.ordo.server;
+package dev.ordo.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -27,6 +27,19 @@ class ThreadPriorityTest {
         assertThat(readNiceValue()).isEqualTo(initialNiceValue);
         assumeTrue(niceValues.getFirst() != initialNiceValue, "the process may not raise priorities");
         assertThat(niceValues).containsExactly(-10, 0);
+    }
+
+    @Test
+    void lowersCallingThreadAndThoseThatItStarts() throws Exception {
+        int initialNiceValue = readNiceValue();
+        int expected = Math.min(19, initialNiceValue + 3);
+        List<Integer> niceValues = callOnNewThread(() -> {
+            ThreadPriority.lowerPriority(3);
+            return List.of(readNiceValue(), callOnNewThread(ThreadPriorityTest::readNiceValue));
+        });
+
+        assertThat(readNiceValue()).isEqualTo(initialNiceValue);
+        assertThat(niceValues).containsExactly(expected, expected);
     }
 
     private static <T> T callOnNewThread(Callable<T> task) throws Exception {
