@@ -1,6 +1,8 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.Timeouts;
+import dev.ordo.sql.SpillSpace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local settings of an {@link Engine}. None of them affects the replicated state.
@@ -11,6 +13,7 @@ import dev.ordo.coordinator.Timeouts;
  *     finds incomplete read sets and nondeterminism. Off by default because it multiplies the cost of the apply stage;
  *     tests turn it on (journal/replay.md)
  * @param initialWindowBytes the least congestion window while there is no sign of congestion
+ * @param spillSpace null if sorts and aggregates must fit in memory
  */
 public record EngineConfig(
         int siteId,
@@ -18,7 +21,8 @@ public record EngineConfig(
         boolean isEarlyAbortEnabled,
         boolean isOracleEnabled,
         long initialWindowBytes,
-        Timeouts timeouts) {
+        Timeouts timeouts,
+        @Nullable SpillSpace spillSpace) {
     public static final long DEFAULT_INITIAL_WINDOW_BYTES = 128 << 10;
 
     /** Uses the default congestion window and timeouts. */
@@ -29,7 +33,8 @@ public record EngineConfig(
                 isEarlyAbortEnabled,
                 isOracleEnabled,
                 DEFAULT_INITIAL_WINDOW_BYTES,
-                Timeouts.DEFAULT);
+                Timeouts.DEFAULT,
+                null);
     }
 
     /** Returns the default settings. */
@@ -38,6 +43,7 @@ public record EngineConfig(
     }
 
     public EngineConfig withOracle() {
-        return new EngineConfig(siteId, batchIntervalNanos, isEarlyAbortEnabled, true, initialWindowBytes, timeouts);
+        return new EngineConfig(
+                siteId, batchIntervalNanos, isEarlyAbortEnabled, true, initialWindowBytes, timeouts, spillSpace);
     }
 }

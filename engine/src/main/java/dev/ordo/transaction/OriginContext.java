@@ -5,6 +5,7 @@ import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -466,6 +468,19 @@ final class OriginContext implements ExecutionContext {
             throw connection.site.memory.createExhaustedError();
         }
         reservedByteCount += byteCount;
+    }
+
+    @Override
+    public long getSpillThresholdBytes() {
+        SpillSpace space = connection.site.config.spillSpace();
+        return space == null ? Long.MAX_VALUE : space.getThresholdBytes();
+    }
+
+    @Override
+    public SpillSpace.SpillFile createSpillFile() {
+        requireWorker();
+        replayObstacle = "it spills a sort or an aggregate to disk";
+        return Objects.requireNonNull(connection.site.config.spillSpace()).createFile();
     }
 
     @Override

@@ -76,7 +76,7 @@ final class DiskSpaceMonitor {
         return shortage;
     }
 
-    private static long computeReserveBytes(long totalBytes) {
+    static long computeReserveBytes(long totalBytes) {
         return Math.min(MAX_RESERVE_BYTES, totalBytes / 4);
     }
 

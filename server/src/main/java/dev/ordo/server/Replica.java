@@ -110,7 +110,7 @@ final class Replica implements Node, Follower.Listener {
         SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
         closer.register(scheduler::close);
         engine = new Engine(
-                Site.createEngineConfig(configuration),
+                Site.createEngineConfig(configuration, directory),
                 store,
                 cluster,
                 scheduler,

@@ -132,7 +132,7 @@ final class Site implements Node, SiteMonitor.Source {
         recovery = new Recovery(configuration, store, network.getTransport(), cluster);
         SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
         engine = new Engine(
-                createEngineConfig(configuration),
+                createEngineConfig(configuration, directory),
                 store,
                 cluster,
                 new EngineScheduler(scheduler, protocolThread),
@@ -236,14 +236,15 @@ final class Site implements Node, SiteMonitor.Source {
         }
     }
 
-    static EngineConfig createEngineConfig(SiteConfiguration configuration) {
+    static EngineConfig createEngineConfig(SiteConfiguration configuration, DataDirectory directory) {
         return new EngineConfig(
                 configuration.getSiteId(),
                 configuration.get(Setting.BATCH_INTERVAL).toNanos(),
                 configuration.get(Setting.EARLY_ABORT),
                 configuration.get(Setting.REPLAY_ORACLE),
                 configuration.get(Setting.INITIAL_WINDOW),
-                Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()));
+                Timeouts.deriveFrom(configuration.get(Setting.FAILURE_TIMEOUT).toNanos()),
+                DiskSpillSpace.create(directory.getPath()));
     }
 
     private static BroadcastSettings createBroadcastSettings(SiteConfiguration configuration) {

@@ -63,6 +63,16 @@ public interface ExecutionContext extends FunctionContext {
      */
     default void reserveMemory(long byteCount) {}
 
+    /** Returns {@link SpillSpace#getThresholdBytes}, or the largest value if nothing may spill. */
+    default long getSpillThresholdBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Implements {@link SpillSpace#createFile}, for a structure that has exceeded the threshold. */
+    default SpillSpace.SpillFile createSpillFile() {
+        throw new IllegalStateException("this context has no spill space");
+    }
+
     /** Sends a notice to the client. severity is DEBUG, LOG, INFO, NOTICE or WARNING. */
     void sendNotice(String severity, SqlException notice);
 

@@ -18,6 +18,9 @@ class GeneratedStatementsTest {
             StatementGenerator generator = new StatementGenerator(seed);
             try (PostgresComparison comparison = new PostgresComparison()) {
                 generator.generateSchema().forEach(comparison::compare);
+                InMemorySpillSpace spillSpace =
+                        new InMemorySpillSpace(seed % 3 == 2 ? seed * 50 % 1000 : Long.MAX_VALUE);
+                comparison.getDatabase().setSpillSpace(spillSpace);
                 for (int i = 0;
                         i < STATEMENTS_PER_SEED && comparison.getDifferences().isEmpty();
                         i++) {
@@ -26,6 +29,7 @@ class GeneratedStatementsTest {
                 assertThat(String.join("", comparison.getDifferences()))
                         .as("seed=%d", seed)
                         .isEmpty();
+                assertThat(spillSpace.openFileCount).isZero();
                 assertThat(comparison.getSuccessCount()).isGreaterThan(STATEMENTS_PER_SEED * 3 / 4);
             }
         }

@@ -43,8 +43,14 @@ class ScriptedComparisonTest {
         if (Boolean.getBoolean("ordo.recordAnswers")) {
             Files.write(answerFile, compareScript(script, new PostgresComparison()));
         }
-        compareScript(
-                script, new PostgresComparison(Files.readAllLines(answerFile).iterator()));
+        for (long thresholdBytes : new long[] {Long.MAX_VALUE, 0}) {
+            PostgresComparison comparison =
+                    new PostgresComparison(Files.readAllLines(answerFile).iterator());
+            InMemorySpillSpace spillSpace = new InMemorySpillSpace(thresholdBytes);
+            comparison.getDatabase().setSpillSpace(spillSpace);
+            compareScript(script, comparison);
+            assertThat(spillSpace.openFileCount).isZero();
+        }
     }
 
     private static List<String> compareScript(String script, PostgresComparison comparison) throws SQLException {

@@ -36,6 +36,7 @@ public final class TestDatabase implements ExecutionContext {
     private List<String> searchPath = List.of("$user", "public");
     private String roleName = "ordo";
     private boolean isInTransactionBlock;
+    private SpillSpace spillSpace = new InMemorySpillSpace(Long.MAX_VALUE);
     private long lastRowId;
     private long chargedRowCount;
     private long rowBudget = 200_000_000;
@@ -240,5 +241,19 @@ public final class TestDatabase implements ExecutionContext {
     @Override
     public long nextRandomLong() {
         return random.nextLong();
+    }
+
+    void setSpillSpace(SpillSpace space) {
+        spillSpace = space;
+    }
+
+    @Override
+    public long getSpillThresholdBytes() {
+        return spillSpace.getThresholdBytes();
+    }
+
+    @Override
+    public SpillSpace.SpillFile createSpillFile() {
+        return spillSpace.createFile();
     }
 }

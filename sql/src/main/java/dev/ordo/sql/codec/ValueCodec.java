@@ -37,7 +37,7 @@ public final class ValueCodec {
         };
     }
 
-    static void encodeNonNull(ByteWriter out, SqlType type, Object value) {
+    public static void encodeNonNull(ByteWriter out, SqlType type, Object value) {
         switch (type.kind()) {
             case INTEGER, OBJECT_ID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM -> out.writeSignedVarLong((Long) value);
             case TEXT, PADDED_TEXT, JSON, PSEUDO -> out.writeString((String) value);
@@ -74,7 +74,7 @@ public final class ValueCodec {
         }
     }
 
-    static Object decodeNonNull(ByteReader in, SqlType type) {
+    public static Object decodeNonNull(ByteReader in, SqlType type) {
         return switch (type.kind()) {
             case INTEGER, OBJECT_ID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM -> in.readSignedVarLong();
             case TEXT, PADDED_TEXT, JSON, PSEUDO -> in.readString();

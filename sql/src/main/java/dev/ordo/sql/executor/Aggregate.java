@@ -1,7 +1,11 @@
 package dev.ordo.sql.executor;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import dev.ordo.sql.type.SqlType;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,13 +13,18 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups rows by keys, in order of first appearance. A result row has the slots of calls, and groupSlots as they were
+ * Groups rows by keys, in order of first appearance unless they spill. A result row has the slots of calls, and groupSlots as they were
  * in the group's first row. Without keys there is exactly one group.
  *
- * @param orderedInputSlots the slots of input if it is ordered by keys, so that one group at a time is held; else null
+ * @param isInputOrdered whether input is ordered by keys, so that one group at a time is held
  */
 public record Aggregate(
-        Operator input, Scalar[] keys, int[] groupSlots, List<AggregateCall> calls, int @Nullable [] orderedInputSlots)
+        Operator input,
+        Scalar[] keys,
+        int[] groupSlots,
+        List<AggregateCall> calls,
+        int[] inputSlots,
+        boolean isInputOrdered)
         implements Operator.Unary {
     private static final int STATE_BYTES = 96;
 
@@ -45,7 +54,7 @@ public record Aggregate(
 
     @Override
     public Cursor open(Frame frame) {
-        return orderedInputSlots == null ? openHashed(frame) : openOrdered(frame, orderedInputSlots);
+        return isInputOrdered ? openOrdered(frame) : openHashed(frame);
     }
 
     private Cursor openHashed(Frame frame) {
@@ -53,25 +62,47 @@ public record Aggregate(
         SqlType[] types = HashKey.getTypes(keys);
         Map<Object, Group> groups = new LinkedHashMap<>();
         Group onlyGroup = keys.length == 0 ? new Group(frame, memory) : null;
+        Overflow overflow = null;
         try (Cursor rows = input.open(frame)) {
             while (rows.next()) {
                 Group group = onlyGroup;
                 if (group == null) {
                     @Nullable Object[] values = frame.evaluateAll(keys);
-                    group = groups.computeIfAbsent(HashKey.create(types, values), _ -> {
+                    Object key = HashKey.create(types, values);
+                    group = groups.get(key);
+                    if (overflow == null && memory.shouldSpill()) {
+                        overflow = new Overflow(frame, groups);
+                    }
+                    if (overflow != null && (group == null || overflow.takesAllRows)) {
+                        overflow.sorter.addRow(frame.saveSlots(inputSlots, values));
+                        continue;
+                    }
+                    if (group == null) {
                         memory.addRow(values);
-                        return new Group(frame, memory);
-                    });
+                        group = new Group(frame, memory);
+                        groups.put(key, group);
+                    }
                 }
                 group.addRow(frame, memory);
             }
         }
-        Iterator<Group> iterator = onlyGroup != null
-                ? List.of(onlyGroup).iterator()
-                : groups.values().iterator();
+        return openGroups(onlyGroup != null ? List.of(onlyGroup) : groups.values(), overflow, frame, memory);
+    }
+
+    /** Returns the groups of overflow, and then those that it has left in groups. */
+    private static Cursor openGroups(
+            Collection<Group> groups, @Nullable Overflow overflow, Frame frame, MemoryAccount memory) {
         return new Cursor() {
+            private @Nullable Iterator<Group> iterator;
+
             @Override
             public boolean next() {
+                if (iterator == null) {
+                    if (overflow != null && overflow.storeNextGroup()) {
+                        return true;
+                    }
+                    iterator = groups.iterator();
+                }
                 boolean hasGroup = iterator.hasNext();
                 if (hasGroup) {
                     iterator.next().storeResult(frame);
@@ -82,11 +113,56 @@ public record Aggregate(
             @Override
             public void close() {
                 memory.release();
+                if (overflow != null) {
+                    overflow.sorter.close();
+                }
             }
         };
     }
 
-    private Cursor openOrdered(Frame frame, int[] inputSlots) {
+    /** The rows that arrive once the hash table is full. They are sorted by their keys, and aggregated one group at a time. */
+    private final class Overflow {
+        /** Whether the rows of the table's own groups come here too, because those would grow. */
+        final boolean takesAllRows = calls.stream().anyMatch(AggregateCall::holdsArguments);
+
+        final ExternalSorter sorter;
+        private final Comparator<@Nullable Object[]> order =
+                Ordering.createComparator(Ordering.listAscending(List.of(keys)), inputSlots.length);
+        private final SqlType[] types = HashKey.getTypes(keys);
+        private final Frame frame;
+        private final Map<Object, Group> groups;
+        private @Nullable PeekingIterator<@Nullable Object[]> rows;
+
+        Overflow(Frame frame, Map<Object, Group> groups) {
+            this.frame = frame;
+            this.groups = groups;
+            this.sorter = new ExternalSorter(frame, order);
+        }
+
+        /** Stores the result of the next group, which continues that of the hash table if there is one. */
+        boolean storeNextGroup() {
+            rows = rows != null ? rows : Iterators.peekingIterator(sorter.sortRows());
+            if (!rows.hasNext()) {
+                return false;
+            }
+            @Nullable Object[] firstRow = rows.peek();
+            frame.restoreSlots(inputSlots, firstRow);
+            MemoryAccount memory = new MemoryAccount(frame.execution);
+            Group started = groups.remove(
+                    HashKey.create(types, Arrays.copyOfRange(firstRow, inputSlots.length, firstRow.length)));
+            Group group = started != null ? started : new Group(frame, memory);
+            do {
+                frame.execution.chargeRows(1);
+                frame.restoreSlots(inputSlots, rows.next());
+                group.addRow(frame, memory);
+            } while (rows.hasNext() && order.compare(firstRow, rows.peek()) == 0);
+            group.storeResult(frame);
+            memory.release();
+            return true;
+        }
+    }
+
+    private Cursor openOrdered(Frame frame) {
         MemoryAccount memory = new MemoryAccount(frame.execution);
         SqlType[] types = HashKey.getTypes(keys);
         return new Cursor.Buffering(input.open(frame), memory) {
@@ -122,6 +198,6 @@ public record Aggregate(
     public String describe() {
         return keys.length == 0
                 ? "Aggregate"
-                : (orderedInputSlots == null ? "Hash" : "Group") + "Aggregate: " + Operators.joinAll(keys, ", ");
+                : (isInputOrdered ? "Group" : "Hash") + "Aggregate: " + Operators.joinAll(keys, ", ");
     }
 }

@@ -5,6 +5,7 @@ import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,16 @@ public record AggregateCall(
         return expressions;
     }
 
+    /** Returns whether the state of a group grows with its rows. */
+    boolean holdsArguments() {
+        return isDistinct || !order.isEmpty() || hasGrowingAccumulator();
+    }
+
+    /** Returns whether the accumulator keeps its arguments, as array_agg and string_agg do. */
+    private boolean hasGrowingAccumulator() {
+        return function.definition().name().endsWith("_agg");
+    }
+
     /** The state of the call for one group. */
     final class State {
         private final FunctionBody.Accumulator accumulator =
@@ -60,8 +71,11 @@ public record AggregateCall(
         private final @Nullable Map<Object, @Nullable Object[]> heldRows =
                 isDistinct || !order.isEmpty() ? new LinkedHashMap<>() : null;
 
-        /** Whether the accumulator keeps its arguments, as array_agg and string_agg do. */
-        private final boolean isGrowing = function.definition().name().endsWith("_agg");
+        private final boolean isGrowing = hasGrowingAccumulator();
+        private long heldByteCount;
+
+        /** The distinct arguments that no longer fit in heldRows. */
+        private @Nullable SortedRuns spilledRows;
 
         void addRow(Frame frame, MemoryAccount memory) {
             if (filter != null && !filter.isTrue(frame)) {
@@ -83,22 +97,40 @@ public record AggregateCall(
             Object key = isDistinct
                     ? HashKey.create(function.argumentTypes().toArray(new SqlType[0]), values)
                     : (Object) heldRows.size();
+            long previousByteCount = memory.getByteCount();
             heldRows.computeIfAbsent(key, _ -> memory.addRow(Ordering.appendKeys(values, order, frame)));
+            heldByteCount += memory.getByteCount() - previousByteCount;
+            if (!isGrowing && order.isEmpty() && frame.execution.shouldSpill(heldByteCount)) {
+                spilledRows = spilledRows != null ? spilledRows : new SortedRuns(frame, createArgumentOrder());
+                spilledRows.writeRun(new ArrayList<>(heldRows.values()));
+                heldRows.clear();
+                memory.addBytes(-heldByteCount);
+                heldByteCount = 0;
+            }
+        }
+
+        private Comparator<@Nullable Object[]> createArgumentOrder() {
+            return Ordering.createComparator(Ordering.listAscending(arguments), 0);
         }
 
         @Nullable
         Object getResult(Frame frame) {
-            if (heldRows != null) {
+            if (heldRows != null && spilledRows != null) {
+                spilledRows.writeRun(new ArrayList<>(heldRows.values()));
+                MemoryAccount buffers = new MemoryAccount(frame.execution);
+                Ordering.forEachDistinct(
+                        spilledRows.mergeRuns(buffers),
+                        createArgumentOrder(),
+                        row -> accumulator.add(frame.execution, row));
+                buffers.release();
+                spilledRows.close();
+            } else if (heldRows != null) {
                 List<@Nullable Object[]> rows = new ArrayList<>(heldRows.values());
                 if (!order.isEmpty()) {
                     rows.sort(Ordering.createComparator(order, values.length));
                 } else if (isGrowing) {
                     // PostgreSQL removes duplicates by sorting, and applications rely on the resulting order.
-                    rows.sort(Ordering.createComparator(
-                            arguments.stream()
-                                    .map(argument -> new Ordering(argument, false, false))
-                                    .toList(),
-                            0));
+                    rows.sort(createArgumentOrder());
                 }
                 rows.forEach(row -> accumulator.add(frame.execution, Arrays.copyOf(row, values.length)));
             }

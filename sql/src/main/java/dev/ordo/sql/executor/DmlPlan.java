@@ -130,6 +130,7 @@ public record DmlPlan(
             }
         } finally {
             execution.setTransaction(transaction);
+            frame.closeSpillFiles();
         }
         return rowCount;
     }
@@ -177,17 +178,27 @@ public record DmlPlan(
 
         QueryResult(Frame frame) {
             this.frame = frame;
-            this.cursor = root.open(frame);
+            try {
+                this.cursor = root.open(frame);
+            } catch (RuntimeException | Error e) {
+                frame.closeSpillFiles();
+                throw e;
+            }
         }
 
         @Override
         public @Nullable Object @Nullable [] nextRow() {
-            if (!cursor.next()) {
-                close();
-                return null;
+            try {
+                if (!cursor.next()) {
+                    close();
+                    return null;
+                }
+                rowCount++;
+                return frame.evaluateAll(outputs);
+            } catch (RuntimeException | Error e) {
+                frame.closeSpillFiles();
+                throw e;
             }
-            rowCount++;
-            return frame.evaluateAll(outputs);
         }
 
         @Override
@@ -202,6 +213,7 @@ public record DmlPlan(
 
         @Override
         public void close() {
+            frame.closeSpillFiles();
             cursor.close();
             cursor = Cursor.EMPTY;
         }

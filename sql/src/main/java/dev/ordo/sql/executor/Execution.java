@@ -3,6 +3,7 @@ package dev.ordo.sql.executor;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
@@ -254,6 +255,23 @@ public final class Execution implements CatalogContext, ExecutionContext {
             context.reserveMemory((valueBytes - reservedValueBytes) * HEAP_BYTES_PER_VALUE_BYTE);
             reservedValueBytes = valueBytes;
         }
+    }
+
+    /** Returns whether a structure of byteCount should move to a temporary file. That is never so in replay. */
+    boolean shouldSpill(long byteCount) {
+        long thresholdBytes = context.getSpillThresholdBytes();
+        // A statement with several large structures spills each sooner.
+        return byteCount > (memoryBytes / 2 > thresholdBytes ? thresholdBytes / 8 : thresholdBytes);
+    }
+
+    @Override
+    public long getSpillThresholdBytes() {
+        return context.getSpillThresholdBytes();
+    }
+
+    @Override
+    public SpillSpace.SpillFile createSpillFile() {
+        return context.createSpillFile();
     }
 
     /** Adds byteCount, which is negative for a release, to the memory that the statement holds. */

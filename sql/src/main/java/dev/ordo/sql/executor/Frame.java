@@ -2,7 +2,10 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable state of one execution of one plan. */
@@ -21,6 +24,7 @@ public final class Frame {
     Trial trial;
 
     private @Nullable Object[] states = EMPTY;
+    private @Nullable Set<SortedRuns> openRuns;
 
     Frame(Execution execution, KeyValueTransaction reader, @Nullable Object[] parameters, @Nullable Object[] slots) {
         this.execution = execution;
@@ -32,6 +36,27 @@ public final class Frame {
     /** Creates a frame for expressions whose slots are the columns of row. */
     public static Frame forRow(Execution execution, @Nullable Object[] row) {
         return new Frame(execution, execution.getTransaction(), EMPTY, row);
+    }
+
+    /** Creates a copy whose reads stay out of the read set, and whose temporary files this frame closes. */
+    Frame createTrialFrame() {
+        Frame copy = new Frame(execution, ForwardingTransaction.withUnrecordedReads(reader), parameters, slots.clone());
+        copy.openRuns = getOpenRuns();
+        return copy;
+    }
+
+    Set<SortedRuns> getOpenRuns() {
+        if (openRuns == null) {
+            openRuns = new HashSet<>();
+        }
+        return openRuns;
+    }
+
+    /** Deletes the temporary files that are still open, as they are after an error. */
+    void closeSpillFiles() {
+        if (openRuns != null) {
+            List.copyOf(openRuns).forEach(SortedRuns::close);
+        }
     }
 
     /** Returns what a plan node stored under stateIndex, or null. */
@@ -50,6 +75,14 @@ public final class Frame {
     @Nullable
     Object[] saveSlots(int[] indexes) {
         return selectValues(slots, indexes);
+    }
+
+    /** Returns the slots at indexes, followed by trailing. */
+    @Nullable
+    Object[] saveSlots(int[] indexes, @Nullable Object[] trailing) {
+        @Nullable Object[] row = Arrays.copyOf(saveSlots(indexes), indexes.length + trailing.length);
+        System.arraycopy(trailing, 0, row, indexes.length, trailing.length);
+        return row;
     }
 
     /** Returns the elements of row at indexes. */

@@ -24,6 +24,11 @@ public final class MemoryAccount {
         addBytes(Values.estimateSize(value));
     }
 
+    /** Returns whether the structure should move to a temporary file. */
+    boolean shouldSpill() {
+        return execution.shouldSpill(byteCount);
+    }
+
     long getByteCount() {
         return byteCount;
     }

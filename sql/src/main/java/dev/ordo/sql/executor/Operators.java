@@ -9,10 +9,8 @@ import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -218,34 +216,6 @@ public final class Operators {
         @Override
         public List<Operator> getInputs() {
             return inputs;
-        }
-    }
-
-    /** Keeps the first row of each distinct value of keys. */
-    public record Distinct(Operator input, Scalar[] keys) implements Operator.Unary {
-        @Override
-        public Cursor open(Frame frame) {
-            SqlType[] types = HashKey.getTypes(keys);
-            Set<Object> seenKeys = new HashSet<>();
-            MemoryAccount memory = new MemoryAccount(frame.execution);
-            return new Cursor.Buffering(input.open(frame), memory) {
-                @Override
-                public boolean next() {
-                    while (source.next()) {
-                        @Nullable Object[] values = frame.evaluateAll(keys);
-                        if (seenKeys.add(HashKey.create(types, values))) {
-                            memory.addRow(values);
-                            return true;
-                        }
-                    }
-                    return false;
-                }
-            };
-        }
-
-        @Override
-        public String describe() {
-            return "Unique: " + joinAll(keys, ", ");
         }
     }
 

@@ -3,7 +3,9 @@ package dev.ordo.sql.executor;
 import dev.ordo.sql.type.Values;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a sort order. */
@@ -29,6 +31,28 @@ public record Ordering(Scalar expression, boolean isDescending, boolean isNullsF
             }
             return 0;
         };
+    }
+
+    /** Returns the ascending order of each of expressions. */
+    static List<Ordering> listAscending(List<Scalar> expressions) {
+        return expressions.stream()
+                .map(expression -> new Ordering(expression, false, false))
+                .toList();
+    }
+
+    /** Passes to consumer the first of each series of rows that are equal in order. */
+    static void forEachDistinct(
+            Iterator<@Nullable Object[]> rows,
+            Comparator<@Nullable Object[]> order,
+            Consumer<@Nullable Object[]> consumer) {
+        @Nullable Object[] previous = null;
+        while (rows.hasNext()) {
+            @Nullable Object[] row = rows.next();
+            if (previous == null || order.compare(previous, row) != 0) {
+                consumer.accept(row);
+            }
+            previous = row;
+        }
     }
 
     /** Returns leading followed by the values of keys. */

@@ -24,7 +24,7 @@ public record ReplayProfile(int planningStepCount, @Nullable String deniedConstr
             Operators.Project.class,
             Operators.Limit.class,
             Operators.Append.class,
-            Operators.Distinct.class,
+            Distinct.class,
             Operators.SetFilter.class,
             ProjectSet.class,
             NestedLoop.class,

@@ -1,13 +1,12 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.type.Types;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stable sort in memory. Without keys it only reads all of input before it returns a row.
+ * A stable sort. Without keys it only reads all of input before it returns a row.
  *
  * @param limit with offset, bounds the rows that the consumer pulls, so that the others need not be kept
  * @param presortedKeyCount how many leading keys input is ordered by, which lets a bounded sort stop early
@@ -22,8 +21,8 @@ public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limi
         long keptCount = Math.min(Operators.Limit.evaluateLimit(limit, frame), Integer.MAX_VALUE)
                 + Math.min(Operators.Limit.evaluateOffset(offset, frame), Integer.MAX_VALUE);
         Comparator<@Nullable Object[]> order = Ordering.createComparator(keys, slots.length);
-        MemoryAccount memory = new MemoryAccount(frame.execution);
-        List<@Nullable Object[]> rows = new ArrayList<>();
+        ExternalSorter sorter = new ExternalSorter(frame, order);
+        @Nullable Object[] lastRow = null;
         @Nullable Object[] lastKeptRow = null;
         Comparator<@Nullable Object[]> inputOrder =
                 Ordering.createComparator(keys.subList(0, presortedKeyCount), slots.length);
@@ -31,25 +30,23 @@ public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limi
             while (source.next()) {
                 @Nullable Object[] row = Ordering.appendKeys(frame.saveSlots(slots), keys, frame);
                 if (presortedKeyCount > 0
-                        && rows.size() >= Math.max(1, keptCount)
-                        && inputOrder.compare(rows.getLast(), row) != 0) {
+                        && lastRow != null
+                        && sorter.getHeldRowCount() >= keptCount
+                        && inputOrder.compare(lastRow, row) != 0) {
                     break;
                 }
                 if (lastKeptRow != null && order.compare(row, lastKeptRow) >= 0) {
                     continue;
                 }
-                rows.add(memory.addRow(row));
-                if (rows.size() > 2 * keptCount + 64) {
-                    rows.sort(order);
-                    rows.subList((int) keptCount + 1, rows.size()).clear();
-                    lastKeptRow = rows.getLast();
-                    memory.release();
-                    rows.forEach(memory::addRow);
+                sorter.addRow(row);
+                lastRow = row;
+                if (sorter.getHeldRowCount() > 2 * keptCount + 64) {
+                    lastKeptRow = sorter.retainFirstRows((int) keptCount + 1);
+                    lastRow = lastKeptRow;
                 }
             }
         }
-        rows.sort(order);
-        return new Cursor.Saved(frame, slots, rows, memory);
+        return sorter.openCursor(slots);
     }
 
     @Override

@@ -73,11 +73,7 @@ final class Trial implements RowMonitor, AutoCloseable {
 
     private boolean runToEnd() {
         if (rows == null) {
-            Frame frame = new Frame(
-                    outerFrame.execution,
-                    ForwardingTransaction.withUnrecordedReads(outerFrame.reader),
-                    outerFrame.parameters,
-                    outerFrame.slots.clone());
+            Frame frame = outerFrame.createTrialFrame();
             frame.trial = this;
             rows = operator.open(frame);
         }

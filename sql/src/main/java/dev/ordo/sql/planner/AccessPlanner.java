@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Adaptive;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Distinct;
 import dev.ordo.sql.executor.NestedLoop;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
@@ -185,7 +186,7 @@ final class AccessPlanner {
                 ? Math.min(cost, singleCost * FULL_SCAN_FRACTION)
                 : Math.min(singleCost + cost, Plan.TABLE_ROW_COUNT - 1);
         Scalar[] rowKey = {new Scalar.Slot(Types.BYTEA, source.getKeySlot(), source.alias)};
-        return new Plan(new Operators.Distinct(new Operators.Append(branches), rowKey), cost / 2, cost, false, false);
+        return new Plan(new Distinct(new Operators.Append(branches), rowKey, null), cost / 2, cost, false, false);
     }
 
     /** Plans lookups of the keys that the subquery of filter has, or returns null if they would cost over scanCost. */
@@ -225,8 +226,8 @@ final class AccessPlanner {
         }
         Plan lookup =
                 planSingleIndex(request.withoutOrder().withFilters(replaceFilter(request, test, equalities)), false);
-        Operator rows = new Operators.Distinct(
-                new Operators.ListScan(list, Source.getIndexes(slots)), SourcePlanner.toArray(slots));
+        Operator rows = new Distinct(
+                new Operators.ListScan(list, Source.getIndexes(slots)), SourcePlanner.toArray(slots), null);
         return new Plan(
                 new NestedLoop(NestedLoop.Kind.INNER, rows, lookup.operator(), new int[0]),
                 lookup.rowCount() * IndexPath.LIST_SIZE,

@@ -6,6 +6,7 @@ import dev.ordo.sql.ast.SortKey;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Distinct;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.Ordering;
@@ -148,7 +149,7 @@ final class QueryBinder {
                 operation.operator() == Query.SetOperator.INTERSECT,
                 operation.isAll());
         Plan plan = new Plan(
-                operation.isAll() ? operator : new Operators.Distinct(operator, columns),
+                operation.isAll() ? operator : new Distinct(operator, columns, Source.getIndexes(slots)),
                 leftPlan.rowCount() + rightPlan.rowCount(),
                 leftPlan.cost() + rightPlan.cost(),
                 false,

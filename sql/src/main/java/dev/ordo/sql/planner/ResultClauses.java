@@ -4,6 +4,7 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.ClaimRows;
+import dev.ordo.sql.executor.Distinct;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Operators;
 import dev.ordo.sql.executor.Ordering;
@@ -142,7 +143,10 @@ final class ResultClauses {
     static Source removeDuplicates(Binder binder, Source source, List<Scalar> keys) {
         Plan plan = binder.planner.plan(source);
         return new Source.Planned(
-                plan.withOperator(new Operators.Distinct(plan.operator(), SourcePlanner.toArray(keys))),
+                plan.withOperator(new Distinct(
+                        plan.operator(),
+                        SourcePlanner.toArray(keys),
+                        source.outputs.stream().toArray())),
                 source,
                 keys,
                 new BitSet());

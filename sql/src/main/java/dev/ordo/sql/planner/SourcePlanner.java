@@ -6,6 +6,7 @@ import dev.ordo.sql.executor.Aggregate;
 import dev.ordo.sql.executor.AggregateCall;
 import dev.ordo.sql.executor.Call;
 import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Distinct;
 import dev.ordo.sql.executor.HashLookup;
 import dev.ordo.sql.executor.NestedLoop;
 import dev.ordo.sql.executor.Operator;
@@ -286,7 +287,7 @@ final class SourcePlanner {
         Plan right = plan(union.right, branchRequest);
         Operator rows = new Operators.Append(List.of(left.operator(), right.operator()));
         return new Plan(
-                        union.isAll ? rows : new Operators.Distinct(rows, toArray(union.slots)),
+                        union.isAll ? rows : new Distinct(rows, toArray(union.slots), Source.getIndexes(union.slots)),
                         left.rowCount() + right.rowCount(),
                         left.cost() + right.cost(),
                         false,
@@ -331,7 +332,8 @@ final class SourcePlanner {
                 toArray(grouping.keys),
                 grouping.groupSlots.stream().toArray(),
                 grouping.calls,
-                isInputOrdered ? binder.getReferencedOutputs(grouping.input) : null);
+                binder.getReferencedOutputs(grouping.input),
+                isInputOrdered);
         return new Plan(
                 aggregate,
                 input.rowCount() / 4,
@@ -367,7 +369,7 @@ final class SourcePlanner {
                 }
             }
             Operator firstRow = new Operators.Limit(input.operator(), one, Sort.UNBOUNDED);
-            Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call), null);
+            Operator aggregate = new Aggregate(firstRow, new Scalar[0], new int[0], List.of(call), new int[0], false);
             operator = operator == null
                     ? aggregate
                     : new NestedLoop(NestedLoop.Kind.INNER, operator, aggregate, new int[0]);

@@ -1,0 +1,89 @@
+package dev.ordo.sql.executor;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts rows stably: in memory, or through {@link SortedRuns} once they outgrow it. */
+final class ExternalSorter {
+    private final Frame frame;
+    private final Comparator<@Nullable Object[]> order;
+    private final MemoryAccount memory;
+    private final List<@Nullable Object[]> rows = new ArrayList<>();
+    private @Nullable SortedRuns runs;
+
+    ExternalSorter(Frame frame, Comparator<@Nullable Object[]> order) {
+        this.frame = frame;
+        this.order = order;
+        this.memory = new MemoryAccount(frame.execution);
+    }
+
+    void addRow(@Nullable Object[] row) {
+        rows.add(memory.addRow(row));
+        if (memory.shouldSpill()) {
+            runs = runs != null ? runs : new SortedRuns(frame, order);
+            spillRows(runs);
+        }
+    }
+
+    private void spillRows(SortedRuns target) {
+        target.writeRun(rows);
+        rows.clear();
+        memory.release();
+    }
+
+    /** Returns the number of rows in memory. */
+    int getHeldRowCount() {
+        return rows.size();
+    }
+
+    /** Keeps only the first rowCount of the rows in memory, and returns the last of those. */
+    @Nullable
+    Object[] retainFirstRows(int rowCount) {
+        rows.sort(order);
+        rows.subList(rowCount, rows.size()).clear();
+        memory.release();
+        rows.forEach(memory::addRow);
+        return rows.getLast();
+    }
+
+    /** Ends the input, and returns its rows in order. */
+    Iterator<@Nullable Object[]> sortRows() {
+        if (runs == null) {
+            rows.sort(order);
+            return rows.iterator();
+        }
+        spillRows(runs);
+        return runs.mergeRuns(memory);
+    }
+
+    /** As {@link #sortRows}, as a cursor that puts the leading values of each row in slots, and that closes the sorter. */
+    Cursor openCursor(int[] slots) {
+        Iterator<@Nullable Object[]> sorted = sortRows();
+        return new Cursor() {
+            @Override
+            public boolean next() {
+                if (!sorted.hasNext()) {
+                    return false;
+                }
+                frame.execution.chargeRows(1);
+                frame.restoreSlots(slots, sorted.next());
+                return true;
+            }
+
+            @Override
+            public void close() {
+                ExternalSorter.this.close();
+            }
+        };
+    }
+
+    void close() {
+        memory.release();
+        if (runs != null) {
+            runs.close();
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package dev.ordo.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@link ScriptedComparisonTest} and {@link GeneratedStatementsTest} compare spilled results with PostgreSQL's too. */
+class SpillTest {
+    private final TestDatabase database = new TestDatabase();
+    private final InMemorySpillSpace spillSpace = new InMemorySpillSpace(1 << 20);
+
+    @BeforeEach
+    void createRows() {
+        database.execute(
+                "CREATE VIEW t AS SELECT i, i * 7919 % 20011 AS k, md5((i % 15000)::text) AS name FROM generate_series(1, 40000) i");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t ORDER BY k % 100 DESC",
+                "SELECT * FROM t ORDER BY name OFFSET 39000 LIMIT 5",
+                "SELECT i / 8.0, i::float8, i > 9, name::bytea, name::uuid, i * interval '1 day 1 s', to_jsonb(t), ARRAY[k, NULL], (i, name) FROM t ORDER BY k",
+                "SELECT k, count(*), min(name), array_agg(i) FROM t GROUP BY k ORDER BY k",
+                "SELECT name, sum(i) FROM t GROUP BY name ORDER BY name",
+                "SELECT count(DISTINCT name), sum(DISTINCT k) FROM t",
+                "SELECT i % 2, count(DISTINCT k) FROM t GROUP BY 1 ORDER BY 1",
+                "SELECT DISTINCT name FROM t",
+                "SELECT DISTINCT ON (k) * FROM t ORDER BY k DESC, i DESC",
+                "SELECT k FROM t UNION SELECT i FROM t",
+                "SELECT i, rank() OVER (PARTITION BY name ORDER BY k) FROM t"
+            })
+    void spillingKeepsTheRowsAndTheirOrder(String query) {
+        List<String> expected = database.query(query);
+        database.setSpillSpace(spillSpace);
+        assertThat(database.query(query)).isEqualTo(expected);
+        assertThat(spillSpace.createdFileCount).isPositive();
+        assertThat(spillSpace.openFileCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT name, 1 / (i - 39000) FROM t ORDER BY 2",
+                "SELECT k, sum(1 / (i - 39000)), array_agg(i) FROM t GROUP BY k",
+                "SELECT count(DISTINCT name), sum(1 / (i - 39000)) FROM t",
+                "SELECT DISTINCT name, 1 / (i - 39000) FROM t",
+                "INSERT INTO copies SELECT 1 / (i - 39000) FROM (SELECT * FROM t ORDER BY name OFFSET 1) sorted"
+            })
+    void anErrorClosesTheFiles(String statement) {
+        database.execute("CREATE TABLE copies (i int)");
+        database.setSpillSpace(spillSpace);
+        assertThatThrownBy(() -> database.execute(statement)).hasMessage("division by zero");
+        assertThat(spillSpace.createdFileCount).isPositive();
+        assertThat(spillSpace.openFileCount).isZero();
+    }
+}
