@@ -41,7 +41,7 @@ public final class ListTable {
         var tasks = new ArrayList<Callable<SiteLists>>();
         for (Endpoint endpoint : endpoints) {
             int site = siteIds.get(tasks.size());
-            tasks.add(() -> new SiteLists(site, readLists(endpoint)));
+            tasks.add(() -> new SiteLists(site, readLists(endpoint, "SET ordo.read_mode = 'strict'")));
         }
         directory.writeFinalLists(Parallel.callAll(tasks.size(), tasks));
     }
@@ -52,22 +52,27 @@ public final class ListTable {
 
     static long[] parseElements(String text) throws SQLException {
         try {
-            return ELEMENT_SPLITTER
-                    .splitToStream(text)
-                    .mapToLong(word -> Long.parseLong(word, Character.MAX_RADIX))
-                    .toArray();
+            return splitElements(text);
         } catch (NumberFormatException exception) {
             throw new SQLException("a row holds text that no client wrote: " + text, exception);
         }
     }
 
-    private static Map<Long, long[]> readLists(Endpoint endpoint) throws SQLException {
+    static long[] splitElements(String text) {
+        return ELEMENT_SPLITTER
+                .splitToStream(text)
+                .mapToLong(word -> Long.parseLong(word, Character.MAX_RADIX))
+                .toArray();
+    }
+
+    /** Reads all lists in a session that has run {@code snapshotSql}. */
+    static Map<Long, long[]> readLists(Endpoint endpoint, String snapshotSql) throws SQLException {
         var lists = new TreeMap<Long, long[]>();
         try (var connection = endpoint.connect(APPLICATION_NAME);
                 var statement = connection.createStatement();
                 var query = connection.prepareStatement(
                         "SELECT id, elements FROM history_lists WHERE id > ? ORDER BY id LIMIT " + PAGE_ROW_COUNT)) {
-            statement.execute("SET ordo.read_mode = 'strict'");
+            statement.execute(snapshotSql);
             int previousCount;
             do {
                 previousCount = lists.size();

@@ -262,7 +262,7 @@ public final class Engine implements AutoCloseable {
             if (listener != null) {
                 site.stateMachine.publish();
                 try (Snapshot snapshot = site.store.acquireSnapshot()) {
-                    listener.handleCommand(entry.getOriginSiteId(), ((Message.Command) message).command(), snapshot);
+                    listener.handleCommand(entry.getOriginId(), ((Message.Command) message).command(), snapshot);
                 }
             }
         }

@@ -38,7 +38,7 @@ public final class Recovery implements AutoCloseable {
 
     private static final ObjectMapper JSON = new ObjectMapper();
     /** How long a command may take through the order, and how long a site may be silent in a verification. */
-    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+    static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -143,7 +143,7 @@ public final class Recovery implements AutoCloseable {
     /** Begins to serve checkpoints and to take part in verifications. Call it before the first entry is applied. */
     public void start(Engine siteEngine) {
         engine = siteEngine;
-        siteEngine.setCommandListener(this::handleCommand);
+        siteEngine.setCommandListener(verifier::handleCommand);
         transport.setBulkHandler(donor);
         timerThread.start();
     }
@@ -177,15 +177,6 @@ public final class Recovery implements AutoCloseable {
     public @Nullable String describeCondition() {
         TransferProgress progress = joiner.getProgress();
         return progress == null ? repair.getDigestMismatch() : progress.format();
-    }
-
-    private void handleCommand(int originSiteId, byte[] encoded, Snapshot snapshot) {
-        Command command = Command.decode(encoded);
-        if (command instanceof Command.StartVerification) {
-            verifier.startRound(snapshot, readOrderState(snapshot).getConfiguration());
-        } else {
-            verifier.handleReport(originSiteId, command);
-        }
     }
 
     private VerificationReport verifySites() throws InterruptedException {

@@ -1,28 +1,38 @@
 package dev.ordo.recovery;
 
+import com.google.common.collect.Maps;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.recovery.VerificationReport.SiteResult;
 import dev.ordo.recovery.VerificationReport.Verdict;
+import dev.ordo.statemachine.ReplicaTable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The checksums that the sites have reported for one seqno, and the verdicts that follow. Not thread-safe. */
 final class VerificationRound {
     private final long seqno;
     private final Configuration configuration;
+
+    /** The sites, and then the running replicas, whose checksums are judged but do not count. */
+    private final List<Integer> participantIds;
+
     private final long startNanos;
     private final Map<Integer, StateChecksum> checksums = new HashMap<>();
     private final Map<Integer, Integer> lineageSiteIds = new HashMap<>();
     private final Set<Integer> damagedSiteIds = new HashSet<>();
     private final Map<Integer, Long> lastProgressNanos = new HashMap<>();
 
-    VerificationRound(long seqno, Configuration configuration, long nowNanos) {
+    VerificationRound(long seqno, Configuration configuration, List<Integer> replicaIds, long nowNanos) {
         this.seqno = seqno;
         this.configuration = configuration;
+        this.participantIds = Stream.concat(
+                        configuration.sites().stream().map(Configuration.Site::id), replicaIds.stream())
+                .toList();
         this.startNanos = nowNanos;
     }
 
@@ -41,8 +51,7 @@ final class VerificationRound {
 
     /** Returns whether every site has a result or has been silent for {@code timeoutNanos}. */
     boolean isFinished(long nowNanos, long timeoutNanos) {
-        return configuration.sites().stream()
-                .map(Configuration.Site::id)
+        return participantIds.stream()
                 .allMatch(siteId -> checksums.containsKey(siteId)
                         || damagedSiteIds.contains(siteId)
                         || nowNanos - lastProgressNanos.getOrDefault(siteId, startNanos) > timeoutNanos);
@@ -61,12 +70,12 @@ final class VerificationRound {
     VerificationReport createReport() {
         return new VerificationReport(
                 seqno,
-                configuration.sites().stream()
-                        .map(site -> {
-                            StateChecksum checksum = checksums.getOrDefault(site.id(), new StateChecksum(0, 0, ""));
+                participantIds.stream()
+                        .map(siteId -> {
+                            StateChecksum checksum = checksums.getOrDefault(siteId, new StateChecksum(0, 0, ""));
                             return new SiteResult(
-                                    site.id(),
-                                    getVerdict(site.id()),
+                                    siteId,
+                                    getVerdict(siteId),
                                     checksum.rowCount(),
                                     checksum.byteCount(),
                                     checksum.sha256());
@@ -91,7 +100,8 @@ final class VerificationRound {
 
     /** Copies of one store count separately only while no site contradicts them. */
     private Optional<StateChecksum> findMajorityChecksum() {
-        Set<StateChecksum> candidates = Set.copyOf(checksums.values());
+        Set<StateChecksum> candidates = Set.copyOf(
+                Maps.filterKeys(checksums, id -> !ReplicaTable.isReplicaId(id)).values());
         return candidates.stream()
                 .filter(checksum -> candidates.size() == 1
                         ? isMajority(findVoters(checksum).size())

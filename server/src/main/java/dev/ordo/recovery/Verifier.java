@@ -2,12 +2,16 @@ package dev.ordo.recovery;
 
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.coordinator.admission.CpuPacer;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
+import dev.ordo.transaction.Engine;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -86,13 +90,29 @@ final class Verifier implements AutoCloseable {
         throw new CancellationException("the verification at seqno=%d was cancelled".formatted(seqno));
     }
 
+    /** Handles an applied command. Called on the apply thread. */
+    void handleCommand(int originId, byte[] encoded, Snapshot snapshot) {
+        Command command = Command.decode(encoded);
+        if (command instanceof Command.StartVerification) {
+            startRound(
+                    snapshot,
+                    Objects.requireNonNull(Engine.readOrderState(snapshot)).getConfiguration());
+        } else {
+            handleReport(originId, command);
+        }
+    }
+
     /** Starts this site's scan of {@code snapshot}. Called on the apply thread, and does not keep the reference. */
     synchronized void startRound(Snapshot snapshot, Configuration configuration) {
         long seqno = snapshot.getSeqno();
         if (isClosed || rounds.containsKey(seqno)) {
             return;
         }
-        rounds.put(seqno, new VerificationRound(seqno, configuration, System.nanoTime()));
+        List<Integer> replicaIds = ReplicaTable.readAll(snapshot).stream()
+                .filter(row -> row.isMember() && row.isRunning())
+                .map(ReplicaTable.Row::id)
+                .toList();
+        rounds.put(seqno, new VerificationRound(seqno, configuration, replicaIds, System.nanoTime()));
         if (rounds.size() > MAX_ROUND_COUNT) {
             rounds.pollFirstEntry();
         }

@@ -2,6 +2,7 @@ package dev.ordo.replica;
 
 import dev.ordo.broadcast.Entry;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.server.config.SiteAddress;
 import dev.ordo.statemachine.ReplicaHeader;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.Snapshot;
@@ -12,6 +13,7 @@ import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
     private final AppliedLog log;
     private final ReportRouter router;
     private final BulkTransport.Handler donor;
+    private final FanOut fanOut;
     private final long heartbeatIntervalNanos;
     private boolean isClosed;
 
@@ -54,6 +57,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         this.log = log;
         this.router = router;
         this.donor = donor;
+        this.fanOut = new FanOut(engine.getSiteId());
         this.heartbeatIntervalNanos = failureTimeout.toNanos() / HEARTBEATS_PER_FAILURE_TIMEOUT;
     }
 
@@ -67,7 +71,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         if (request instanceof FeedMessage.Subscribe subscribe) {
             readEntries(channel, subscribe.firstSeqno());
             confirmMembership(channel);
-            Thread.ofPlatform().daemon().name("ordo-feed").start(() -> sendEntries(channel, subscribe.firstSeqno()));
+            Thread.ofPlatform().daemon().name("ordo-feed").start(() -> sendEntries(channel, subscribe));
             receiveMessages(channel);
         } else if (request instanceof FeedMessage.StartTransfer) {
             confirmMembership(channel);
@@ -105,8 +109,10 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         return entries;
     }
 
-    private void sendEntries(FeedChannel channel, long firstSeqno) {
-        long nextSeqno = firstSeqno;
+    private void sendEntries(FeedChannel channel, FeedMessage.Subscribe request) {
+        Optional<SiteAddress> address = Optional.ofNullable(request.address());
+        address.ifPresent(fanOut::addFollower);
+        long nextSeqno = request.firstSeqno();
         long lastSendNanos = System.nanoTime();
         long lastConfirmationNanos = lastSendNanos;
         try (channel) {
@@ -115,6 +121,10 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
                 if (nowNanos - lastConfirmationNanos >= MEMBERSHIP_INTERVAL_NANOS) {
                     confirmMembership(channel);
                     lastConfirmationNanos = nowNanos;
+                    SiteAddress redirect = address.isEmpty() ? null : fanOut.findRedirect(channel.getPeerId());
+                    if (redirect != null) {
+                        channel.send(new FeedMessage.Redirect(redirect), TIMEOUT);
+                    }
                 }
                 List<Entry> entries = readEntries(channel, nextSeqno);
                 if (!entries.isEmpty() || nowNanos - lastSendNanos >= heartbeatIntervalNanos) {
@@ -126,6 +136,8 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
             }
         } catch (IOException exception) {
             LOGGER.debug("The feed of replica {} ended: {}", channel.getPeerId(), exception.getMessage());
+        } finally {
+            address.ifPresent(fanOut::removeFollower);
         }
     }
 

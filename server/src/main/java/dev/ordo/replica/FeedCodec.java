@@ -3,6 +3,7 @@ package dev.ordo.replica;
 import com.google.common.base.Strings;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.server.config.SiteAddress;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import java.io.IOException;
@@ -21,6 +22,7 @@ final class FeedCodec {
     private static final int ENTRIES = 5;
     private static final int SUBMIT = 6;
     private static final int REPORT = 7;
+    private static final int REDIRECT = 8;
 
     private FeedCodec() {}
 
@@ -28,7 +30,13 @@ final class FeedCodec {
         ByteWriter out = new ByteWriter().writeByte(FORMAT_VERSION);
         switch (message) {
             case FeedMessage.StartTransfer _ -> out.writeByte(START_TRANSFER);
-            case FeedMessage.Subscribe subscribe -> out.writeByte(SUBSCRIBE).writeVarLong(subscribe.firstSeqno());
+            case FeedMessage.Subscribe subscribe -> {
+                out.writeByte(SUBSCRIBE).writeVarLong(subscribe.firstSeqno());
+                if (subscribe.address() != null) {
+                    writeAddress(subscribe.address(), out);
+                }
+            }
+            case FeedMessage.Redirect redirect -> writeAddress(redirect.address(), out.writeByte(REDIRECT));
             case FeedMessage.Refusal refusal ->
                 out.writeByte(REFUSAL).writeBoolean(refusal.lacksEntries()).writeString(refusal.reason());
             case FeedMessage.Sites sites -> {
@@ -65,7 +73,9 @@ final class FeedCodec {
             int type = in.readByte();
             return switch (type) {
                 case START_TRANSFER -> new FeedMessage.StartTransfer();
-                case SUBSCRIBE -> new FeedMessage.Subscribe(in.readVarLong());
+                case SUBSCRIBE ->
+                    new FeedMessage.Subscribe(in.readVarLong(), in.hasRemaining() ? readAddress(in) : null);
+                case REDIRECT -> new FeedMessage.Redirect(readAddress(in));
                 case REFUSAL -> new FeedMessage.Refusal(in.readBoolean(), in.readString());
                 case SITES -> {
                     String diskShortage = Strings.emptyToNull(in.readString());
@@ -86,6 +96,14 @@ final class FeedCodec {
         } catch (RuntimeException exception) {
             throw new IOException("malformed feed message: " + exception, exception);
         }
+    }
+
+    private static void writeAddress(SiteAddress address, ByteWriter out) {
+        out.writeByte(address.id()).writeString(address.format());
+    }
+
+    private static SiteAddress readAddress(ByteReader in) {
+        return SiteAddress.parse(in.readByte(), in.readString());
     }
 
     private static <T> List<T> readRemaining(ByteReader in, Supplier<T> elementReader) {

@@ -2,6 +2,7 @@ package dev.ordo.replica;
 
 import dev.ordo.broadcast.Entry;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.server.config.SiteAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,15 @@ sealed interface FeedMessage {
     /** A replica's first message, which hands the channel over to the state transfer. */
     record StartTransfer() implements FeedMessage {}
 
-    /** A replica's first message, which asks for the order from firstSeqno on. {@link Sites} accepts it. */
-    record Subscribe(long firstSeqno) implements FeedMessage {}
+    /**
+     * A replica's first message, which asks for the order from firstSeqno on. {@link Sites} accepts it.
+     *
+     * @param address the replica's own; null if it only bridges a failure, and so may be far from the other followers
+     */
+    record Subscribe(long firstSeqno, @Nullable SiteAddress address) implements FeedMessage {}
+
+    /** Asks the replica to follow another of the upstream's followers. The feed continues until it does. */
+    record Redirect(SiteAddress address) implements FeedMessage {}
 
     /**
      * The upstream's last message.

@@ -96,12 +96,14 @@ public final class Follower implements AutoCloseable {
 
     /** Starts the thread of each candidate that has none. */
     public synchronized void startThreads() {
-        for (int candidateId : upstreams.getCandidateIds()) {
-            if (!threadsByCandidate.containsKey(candidateId)) {
-                Thread thread = threadFactory.newThread(() -> runCandidate(candidateId));
-                threadsByCandidate.put(candidateId, thread);
-                thread.start();
-            }
+        upstreams.getCandidateIds().forEach(this::startThread);
+    }
+
+    private synchronized void startThread(int candidateId) {
+        if (!threadsByCandidate.containsKey(candidateId)) {
+            Thread thread = threadFactory.newThread(() -> runCandidate(candidateId));
+            threadsByCandidate.put(candidateId, thread);
+            thread.start();
         }
     }
 
@@ -109,8 +111,7 @@ public final class Follower implements AutoCloseable {
         String lastFailure = "";
         while (!isClosed) {
             if (link.needsCandidate(candidateId)) {
-                try (FeedChannel channel =
-                        upstreams.openFeed(candidateId, new FeedMessage.Subscribe(lastSeqno + 1), connectionTimeout)) {
+                try (FeedChannel channel = upstreams.subscribe(candidateId, lastSeqno + 1, connectionTimeout)) {
                     lastFailure = "";
                     followUpstream(channel);
                 } catch (IOException exception) {
@@ -149,6 +150,10 @@ public final class Follower implements AutoCloseable {
                 switch (channel.receive(connectionTimeout)) {
                     case FeedMessage.Entries entries -> receiveEntries(entries);
                     case FeedMessage.Report report -> router.routeReport(report, false);
+                    case FeedMessage.Redirect redirect -> {
+                        upstreams.handleControlMessage(redirect);
+                        startThread(redirect.address().id());
+                    }
                     case FeedMessage other -> upstreams.handleControlMessage(other);
                 }
             }

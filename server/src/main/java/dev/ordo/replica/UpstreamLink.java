@@ -1,5 +1,6 @@
 package dev.ordo.replica;
 
+import dev.ordo.statemachine.ReplicaTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -17,6 +18,10 @@ public final class UpstreamLink {
 
     private volatile @Nullable FeedChannel channel;
     private volatile long lastHealthyNanos;
+
+    /** The replica that an upstream has last sent this one to, or 0. */
+    private volatile int redirectId;
+
     private volatile FeedMessage.Sites sites = new FeedMessage.Sites(List.of(), null);
 
     public UpstreamLink(int preferredId, Duration failureTimeout) {
@@ -33,7 +38,18 @@ public final class UpstreamLink {
     /** Returns whether candidateId would be better than the present upstream. */
     boolean needsCandidate(int candidateId) {
         int upstreamId = getUpstreamId();
-        return upstreamId == 0 || (candidateId == preferredId && upstreamId != preferredId);
+        return upstreamId == 0
+                || (candidateId == redirectId && upstreamId != redirectId)
+                || (candidateId == preferredId && !isNearby(upstreamId));
+    }
+
+    /** Returns whether candidateId is the configured upstream, or a replica below it. */
+    boolean isNearby(int candidateId) {
+        return candidateId == preferredId || ReplicaTable.isReplicaId(candidateId);
+    }
+
+    void setRedirectId(int redirectId) {
+        this.redirectId = redirectId;
     }
 
     /** Makes candidate the upstream if it is still needed, and returns whether it was. */

@@ -67,8 +67,13 @@ public final class Upstreams implements BulkTransport {
         return candidateIds.stream().filter(id -> !ReplicaTable.isReplicaId(id)).toList();
     }
 
+    FeedChannel subscribe(int peerId, long firstSeqno, Duration timeout) throws IOException {
+        SiteAddress address = link.isNearby(peerId) ? configuration.getLocalSite() : null;
+        return openFeed(peerId, new FeedMessage.Subscribe(firstSeqno, address), timeout);
+    }
+
     /** Returns a channel on which peerId has accepted request. */
-    FeedChannel openFeed(int peerId, FeedMessage request, Duration timeout) throws IOException {
+    private FeedChannel openFeed(int peerId, FeedMessage request, Duration timeout) throws IOException {
         FeedChannel channel = new FeedChannel(transport.openChannel(peerId, timeout));
         try {
             channel.send(request, timeout);
@@ -83,6 +88,11 @@ public final class Upstreams implements BulkTransport {
     void handleControlMessage(FeedMessage message) throws IOException {
         switch (message) {
             case FeedMessage.Sites sites -> link.setSites(sites);
+            case FeedMessage.Redirect(SiteAddress address) -> {
+                transport.putBulkPeer(
+                        address.id(), List.of(InetSocketAddress.createUnresolved(address.host(), address.peerPort())));
+                link.setRedirectId(address.id());
+            }
             case FeedMessage.Refusal refusal -> throw new RefusedException(refusal);
             default -> throw new IOException("unexpected " + message.getClass().getSimpleName());
         }

@@ -10,6 +10,7 @@ import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.ReplicaTransfer;
+import dev.ordo.recovery.ReplicaVerifier;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.replica.Feed;
 import dev.ordo.replica.Follower;
@@ -116,6 +117,7 @@ final class Replica implements Node, Follower.Listener {
                 scheduler,
                 new SecureRandom(),
                 Recovery.createRefusingAdminFunctions());
+        closer.register(new ReplicaVerifier(engine, transfer)::close);
         AppliedLog appliedLog = AppliedLog.createInMemory(
                 store.getPublishedSeqno(), configuration.getHeapBytes() / HEAP_BYTES_PER_LOG_BYTE);
         pipeline = new ApplyPipeline(

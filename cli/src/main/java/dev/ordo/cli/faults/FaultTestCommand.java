@@ -74,6 +74,12 @@ public final class FaultTestCommand implements Callable<Integer> {
             description = "Replicas, whose clients are checked like those of the sites (default: 0).")
     int replicaCount;
 
+    @Option(
+            names = "--consumers",
+            paramLabel = "COUNT",
+            description = "Consumers of the change stream, which move between the sites and replicas.")
+    int consumerCount;
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for all sites.")
     Map<String, String> settings = new HashMap<>();
 
@@ -105,7 +111,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             }
             cluster.start();
             cluster.addReplicas(replicaCount);
-            failures = new FaultTestRun(cluster, plan, directory.resolve("history"), System.out).run();
+            failures = new FaultTestRun(cluster, plan, directory.resolve("history"), System.out).run(consumerCount);
         } finally {
             shutDown(cluster);
             Runtime.getRuntime().removeShutdownHook(cleanup);

@@ -6,6 +6,7 @@ import dev.ordo.checker.HistoryAnalysis;
 import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
 import dev.ordo.checker.Recorder;
+import dev.ordo.checker.StreamConsumer;
 import dev.ordo.cli.cluster.LocalCluster;
 import dev.ordo.server.config.Setting;
 import java.io.IOException;
@@ -54,15 +55,36 @@ public final class FaultTestRun {
 
     /** Returns the failures, which are empty if the test has passed. */
     public List<String> run() throws IOException, SQLException, InterruptedException {
+        return run(0);
+    }
+
+    /** As {@link #run()}, and checks {@code consumerCount} consumers of the change stream too. */
+    public List<String> run(int consumerCount) throws IOException, SQLException, InterruptedException {
+        var consumers = new ArrayList<StreamConsumer>();
+        try {
+            return runWorkloads(consumerCount, consumers);
+        } finally {
+            consumers.forEach(StreamConsumer::close);
+        }
+    }
+
+    private List<String> runWorkloads(int consumerCount, List<StreamConsumer> consumers)
+            throws IOException, SQLException, InterruptedException {
         output.println("loading the data and warming up");
         ListTable.create(cluster.getEndpoint(List.of(1)), history);
         FillerWriter.createTable(cluster);
+        if (consumerCount > 0) {
+            StreamConsumer.createPublication(cluster.getEndpoint(List.of(1)));
+        }
         RailLoad rail =
                 RailLoad.start(cluster, plan.updateRate(), WARM_UP_SECONDS, resultDirectory.resolve("rail.log"));
         RunResult railResult;
         var settings = new Recorder.Settings(
                 cluster.getNodeEndpoints(), cluster.getNodeIds(), plan.clientCount(), plan.clientCount());
         try (var _ = Recorder.start(settings, history)) {
+            while (consumers.size() < consumerCount) {
+                consumers.add(new StreamConsumer(cluster.getNodeEndpoints(), "consumer_" + consumers.size()));
+            }
             runScenarios();
         } finally {
             railResult = rail.stop();
@@ -72,6 +94,9 @@ public final class FaultTestRun {
         analysis.print(output);
         analysis.getFailedChecks().forEach(check -> failures.add("history check " + check));
         failures.addAll(ResultChecker.check(cluster.getNodeEndpoints(), List.of(railResult), false, output));
+        for (StreamConsumer consumer : consumers) {
+            failures.addAll(consumer.checkFinalLists(history, output));
+        }
         List<String> mismatches = RowVerification.findMismatches(cluster, 1);
         output.println(mismatches.isEmpty() ? "ordo_verify: all sites match" : mismatches);
         failures.addAll(mismatches);

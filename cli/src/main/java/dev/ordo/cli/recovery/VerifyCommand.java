@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "verify",
         description = {
-            "Compares a checksum of all rows at one seqno across the sites, which keep serving.",
+            "Compares a checksum of all rows at one seqno across the sites and running replicas, which keep serving.",
             "A site that differs from a majority copies the rows again. Exits with 1 unless all sites match."
         })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
