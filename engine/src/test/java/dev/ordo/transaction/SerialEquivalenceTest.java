@@ -6,6 +6,8 @@ import com.google.common.collect.Sets;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,6 +62,31 @@ class SerialEquivalenceTest {
             client.run("CREATE PUBLICATION all_tables FOR ALL TABLES");
         }
         StreamMirror mirror = new StreamMirror(cluster);
+        runClients(seed);
+
+        history.sort(Comparator.comparingLong(Committed::seqno).thenComparing(Committed::isReadOnly));
+        assertThat(history).filteredOn(each -> !each.isReadOnly()).hasSizeGreaterThan(50);
+        history.forEach(transaction -> runSerially(transaction, seed));
+        assertThat(Sets.symmetricDifference(dumpTables(cluster), dumpTables(serialCluster)))
+                .as("seed %d: the stored keys that differ", seed)
+                .isEmpty();
+        mirror.checkAgainstTables();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void streamsEveryCommittedChange(int seed) {
+        RandomStatements.SCHEMA.forEach(cluster.connect(1)::run);
+        cluster.connect(1).run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.connect(1).run("ALTER TABLE parents REPLICA IDENTITY FULL");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        StreamCopy copy = new StreamCopy(cluster.getSite(1).store.acquireSnapshot());
+        runClients(seed);
+        copy.advanceTo(cluster.getSite(2).store.acquireSnapshot());
+        assertThat(copy.getChangeCount()).isGreaterThan(20);
+    }
+
+    private void runClients(int seed) {
         Random random = new Random(seed);
         List<RandomClient> clients = IntStream.rangeClosed(1, SITE_COUNT)
                 .mapToObj(siteId -> new RandomClient(cluster.connect(siteId), random))
@@ -70,14 +97,6 @@ class SerialEquivalenceTest {
         }
         cluster.runFor(Duration.ofSeconds(4));
         clients.forEach(RandomClient::recordOutcome);
-
-        history.sort(Comparator.comparingLong(Committed::seqno).thenComparing(Committed::isReadOnly));
-        assertThat(history).filteredOn(each -> !each.isReadOnly()).hasSizeGreaterThan(50);
-        history.forEach(transaction -> runSerially(transaction, seed));
-        assertThat(Sets.symmetricDifference(dumpTables(cluster), dumpTables(serialCluster)))
-                .as("seed %d: the stored keys that differ", seed)
-                .isEmpty();
-        mirror.checkAgainstTables();
     }
 
     private void runSerially(Committed transaction, int seed) {
