@@ -142,4 +142,18 @@ class LargeRangeTest {
                 .filter(row -> row.matches("005[78].*"))
                 .count();
     }
+
+    @Test
+    void omitsNoRowIfAnEarlierIterationHasReadTheConditionsOperand() {
+        client.executeHeld("""
+                DO $$ DECLARE first_id int; max_price int; BEGIN
+                  FOR i IN 1..2 LOOP
+                    DELETE FROM carts WHERE id > first_id AND id + price < max_price;
+                    SELECT 0, price INTO first_id, max_price FROM carts WHERE id = 24000;
+                  END LOOP;
+                END $$""");
+        CompletableFuture<Long> commit = commitAfter(true, "UPDATE carts SET price = 10 WHERE id = 24000");
+
+        assertThat(catchError(() -> cluster.await(commit)).code()).isEqualTo("40001");
+    }
 }

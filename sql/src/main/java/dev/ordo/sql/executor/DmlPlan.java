@@ -81,9 +81,12 @@ public record DmlPlan(
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
         if (execution.rootOperator == null) {
             execution.rootOperator = root;
+        } else if (execution.rootOperator == root) {
+            execution.isOutermostScanTaken = true; // The parameters of this call may stem from rows.
         }
         chargeStart(execution);
         if (effect == Effect.NONE) {

@@ -83,7 +83,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Nullable
     Operator rootOperator;
 
-    private boolean isOutermostScanTaken;
+    boolean isOutermostScanTaken;
 
     public Execution(
             StatementRunner runner,
