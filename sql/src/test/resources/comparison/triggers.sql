@@ -250,3 +250,15 @@ CREATE TRIGGER ar AFTER DELETE ON tree FOR EACH ROW EXECUTE FUNCTION log_call()
 CREATE TRIGGER "as" AFTER DELETE ON tree EXECUTE FUNCTION log_call()
 DELETE FROM tree WHERE id = 1
 SELECT array_agg(c) FROM take_calls() c
+CREATE TRIGGER nested BEFORE DELETE ON tree FOR EACH ROW WHEN (pg_trigger_depth() > 0) EXECUTE FUNCTION log_call()
+INSERT INTO tree VALUES (1, NULL), (2, 1)
+DELETE FROM tree WHERE id = 1
+SELECT array_agg(c) FROM take_calls() c
+CREATE TABLE fares (net int, class int, gross int GENERATED ALWAYS AS (net * 2) STORED)
+INSERT INTO fares VALUES (1, 1)
+CREATE TRIGGER of_gross AFTER UPDATE OF gross ON fares FOR EACH ROW EXECUTE FUNCTION log_call()
+UPDATE fares SET net = 2
+UPDATE fares SET class = 2
+CREATE TRIGGER br BEFORE UPDATE ON fares FOR EACH ROW EXECUTE FUNCTION log_call()
+UPDATE fares SET class = 3
+SELECT array_agg(c) FROM take_calls() c

@@ -255,15 +255,20 @@ public final class ForeignKeyLink {
                 .toList();
         String ownerName =
                 execution.getCatalog().getRole(child.header().ownerOid()).name();
-        return execution.runAs(
-                ownerName,
-                // The names in a trigger function resolve as in the statement that caused the action.
-                child.triggers().isEmpty() ? List.of() : null,
-                true,
-                () -> execution.runNested(
-                        ACTION_DEPTH,
-                        () -> ((DmlPlan) execution.getRunner().getPlan(text, types, execution))
-                                .countRows(parameters, execution)));
+        execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
+        try {
+            return execution.runAs(
+                    ownerName,
+                    // The names in a trigger function resolve as in the statement that caused the action.
+                    child.triggers().isEmpty() ? List.of() : null,
+                    true,
+                    () -> execution.runNested(
+                            ACTION_DEPTH,
+                            () -> ((DmlPlan) execution.getRunner().getPlan(text, types, execution))
+                                    .countRows(parameters, execution)));
+        } finally {
+            execution.triggerDepth--;
+        }
     }
 
     private SqlException createMissingParent(@Nullable Object[] values, Execution execution) {

@@ -55,6 +55,14 @@ public final class TableTriggers {
         return selected.isEmpty() ? null : new Selection(event, selected);
     }
 
+    /** Returns whether the table has a BEFORE UPDATE trigger for each row. */
+    boolean mayAssignAnyColumn() {
+        return table.triggers().stream()
+                .anyMatch(trigger -> trigger.timing() == TriggerTiming.BEFORE
+                        && trigger.isForEachRow()
+                        && trigger.events().contains(TriggerEvent.UPDATE));
+    }
+
     public void fireForTruncate(TriggerTiming timing, Execution execution) {
         Selection selection = select(TriggerEvent.TRUNCATE, Set.of());
         if (selection != null) {

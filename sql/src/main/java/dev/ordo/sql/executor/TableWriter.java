@@ -10,6 +10,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -75,9 +76,19 @@ public final class TableWriter {
         return triggers;
     }
 
-    /** See {@link TableTriggers#select}. */
+    /** See {@link TableTriggers#select}. A generated column counts as assigned if its inputs may change. */
     public TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
-        return triggers == null ? null : triggers.select(event, columnIndexes);
+        if (triggers == null) {
+            return null;
+        }
+        Set<Integer> changedIndexes = new HashSet<>(columnIndexes);
+        for (Generation generation : generations) {
+            if (triggers.mayAssignAnyColumn()
+                    || generation.expression.getSlots().stream().anyMatch(columnIndexes::contains)) {
+                changedIndexes.add(generation.columnIndex);
+            }
+        }
+        return triggers.select(event, changedIndexes);
     }
 
     /** Returns the layout of each of {@link Table#indexes}. */
