@@ -16,9 +16,10 @@ final class SessionObjects {
     private static final int MAX_PORTAL_COUNT = 1_000;
 
     private final Map<String, PreparedStatement> statements = new HashMap<>();
-    private final Map<String, Portal> portals = new HashMap<>(4);
+    private final Map<String, Portal> namedPortals = new HashMap<>(4);
     private final SessionMemory memory;
     private long unnamedStatementBytes;
+    private @Nullable Portal unnamedPortal;
 
     SessionObjects(SessionMemory memory) {
         this.memory = memory;
@@ -26,8 +27,8 @@ final class SessionObjects {
 
     /** Returns the heap that the portals and the unnamed statement take. */
     long estimateBytes() {
-        long byteCount = unnamedStatementBytes;
-        for (Map.Entry<String, Portal> entry : portals.entrySet()) {
+        long byteCount = unnamedStatementBytes + (unnamedPortal == null ? 0 : unnamedPortal.estimateBytes());
+        for (Map.Entry<String, Portal> entry : namedPortals.entrySet()) {
             byteCount += entry.getKey().length() + entry.getValue().estimateBytes();
         }
         return byteCount;
@@ -44,7 +45,8 @@ final class SessionObjects {
         } else {
             memory.retainStatement(name, statement);
         }
-        statements.put(name, statement);
+        // The sessions of a pool use the same names, so a shared key stays in the CPU's cache.
+        statements.put(name.intern(), statement);
     }
 
     PreparedStatement getStatement(String name) {
@@ -85,23 +87,23 @@ final class SessionObjects {
     }
 
     void addPortal(String name, Portal portal) {
-        if (!name.isEmpty() && portals.containsKey(name)) {
+        if (name.isEmpty()) {
+            closePortal(name);
+            unnamedPortal = portal;
+            return;
+        }
+        if (namedPortals.containsKey(name)) {
             throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
         }
-        checkCount(name, portals.size(), "maxPortalCount", MAX_PORTAL_COUNT);
-        if (!name.isEmpty()) {
+        checkCount(name, namedPortals.size(), "maxPortalCount", MAX_PORTAL_COUNT);
             // A named portal can outlive its statement.
             portal.statementBytes = HeapEstimates.estimatePlanBytes(portal.statement.text());
             memory.checkLimit("cursors", estimateBytes() + name.length() + portal.estimateBytes());
-        }
-        Portal replaced = portals.put(name, portal);
-        if (replaced != null) {
-            replaced.close();
-        }
+        namedPortals.put(name, portal);
     }
 
     Portal getPortal(String name) {
-        Portal portal = portals.get(name);
+        Portal portal = name.isEmpty() ? unnamedPortal : namedPortals.get(name);
         if (portal == null) {
             throw new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"%s\" does not exist".formatted(name));
         }
@@ -109,11 +111,12 @@ final class SessionObjects {
     }
 
     boolean containsPortal(Portal portal) {
-        return portals.containsValue(portal);
+        return portal.equals(unnamedPortal) || namedPortals.containsValue(portal);
     }
 
     void closePortal(String name) {
-        Portal portal = portals.remove(name);
+        Portal portal = name.isEmpty() ? unnamedPortal : namedPortals.remove(name);
+        unnamedPortal = name.isEmpty() ? null : unnamedPortal;
         if (portal != null) {
             portal.close();
         }
@@ -121,14 +124,21 @@ final class SessionObjects {
 
     /** Closes the transaction's portals whose {@link Portal#savepointSequence} is at least {@code savepointSequence}. */
     void closePortalsSince(long savepointSequence) {
-        var iterator = portals.values().iterator();
+        if (unnamedPortal != null && endsWithSavepoint(unnamedPortal, savepointSequence)) {
+            closePortal("");
+        }
+        var iterator = namedPortals.values().iterator();
         while (iterator.hasNext()) {
             Portal portal = iterator.next();
-            if (portal.savepointSequence >= savepointSequence && portal.ownTransaction == null) {
+            if (endsWithSavepoint(portal, savepointSequence)) {
                 iterator.remove();
                 portal.close();
             }
         }
+    }
+
+    private static boolean endsWithSavepoint(Portal portal, long savepointSequence) {
+        return portal.savepointSequence >= savepointSequence && portal.ownTransaction == null;
     }
 
     /** Closes the portals that end with the transaction. */
@@ -137,8 +147,9 @@ final class SessionObjects {
     }
 
     void closeAllPortals() {
-        portals.values().forEach(Portal::close);
-        portals.clear();
+        closePortal("");
+        namedPortals.values().forEach(Portal::close);
+        namedPortals.clear();
     }
 
     private static void checkCount(String name, int count, String limitName, int limit) {

@@ -77,6 +77,7 @@ public final class SessionSettings {
 
     /** Makes the values so far, which come from the start-up packet, those that RESET restores. */
     public void completeStartup() {
+        sessionValues = sessionValues.intern();
         endTransaction(true);
         resetValues = currentValues;
     }

@@ -1,5 +1,7 @@
 package dev.ordo.session.settings;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
@@ -23,11 +25,16 @@ public final class SettingValues {
     private static final int MAX_BYTES = 4 << 20;
     private static final int BASE_BYTES = 768;
     private static final int ENTRY_BYTES = 64;
+    private static final int MAX_SHARED_BYTES = 1 << 20;
+
+    private static final Cache<List<Map<?, String>>, SettingValues> SHARED_VALUES =
+            Caffeine.newBuilder().executor(Runnable::run).maximumWeight(MAX_SHARED_BYTES).<List<Map<?, String>>, SettingValues>weigher((_, shared) -> (int) shared.byteCount).build();
 
     private final EnumMap<Setting, String> values;
     private final Map<String, String> customValues;
     private final SqlTimeZone timeZone;
     private final IntervalStyle intervalStyle;
+    private final DateOrder dateOrder;
     private final List<String> searchPath;
     private final ReadConsistency readConsistency;
     private final long minSeqno;
@@ -56,6 +63,7 @@ public final class SettingValues {
         searchPath = derive(Setting.SEARCH_PATH, SettingParsers::splitSearchPath, base, SettingValues::getSearchPath);
         readConsistency = ReadConsistency.valueOf(get(Setting.READ_MODE).toUpperCase(Locale.ROOT));
         intervalStyle = IntervalStyle.valueOf(get(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT));
+        dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
         minSeqno = Long.parseLong(get(Setting.MIN_SEQNO));
         statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
@@ -81,6 +89,11 @@ public final class SettingValues {
             @Nullable SettingValues base,
             Function<SettingValues, T> getter) {
         return base != null && base.get(setting).equals(get(setting)) ? getter.apply(base) : parser.apply(get(setting));
+    }
+
+    /** Returns equal values that other sessions use too, and that therefore stay in the CPU's cache. */
+    SettingValues intern() {
+        return SHARED_VALUES.get(List.of(values, customValues), _ -> this);
     }
 
     public long parseNanos(Setting setting) {
@@ -135,7 +148,7 @@ public final class SettingValues {
     }
 
     public DateOrder getDateOrder() {
-        return DateOrder.valueOf(get(Setting.DATE_STYLE));
+        return dateOrder;
     }
 
     public SqlTimeZone getTimeZone() {

@@ -164,8 +164,11 @@ public final class Numerics {
             return 1 / value < 0 ? "-0" : "0";
         }
         boolean isReal = type.length() == 4;
-        BigDecimal decimal =
-                new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value)).stripTrailingZeros();
+        String shortest = isReal ? Float.toString((float) value) : Double.toString(value);
+        if (Math.abs(value) < (isReal ? 999_999 : 1e7) && shortest.indexOf('E') < 0) {
+            return shortest.endsWith(".0") ? shortest.substring(0, shortest.length() - 2) : shortest;
+        }
+        BigDecimal decimal = new BigDecimal(shortest).stripTrailingZeros();
         int exponent = decimal.precision() - decimal.scale() - 1;
         if (exponent >= -4 && exponent < (isReal ? 6 : 15)) {
             return decimal.toPlainString();
