@@ -28,6 +28,9 @@ final class EventLoop implements AutoCloseable {
      */
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    /** The time for which threads of low priority run before the others get a turn. */
+    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
     private static final long MAX_SELECT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Is called in each iteration of the loop. */
@@ -38,8 +41,11 @@ final class EventLoop implements AutoCloseable {
 
     private final Selector selector;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> lowPriorityTasks = new ConcurrentLinkedQueue<>();
     private final List<Timer> timers = new CopyOnWriteArrayList<>();
-    private final Thread.Builder virtualThreads = createVirtualThreadBuilder(this::submitTask);
+    private final Thread.Builder virtualThreads = createVirtualThreadBuilder(task -> submitTask(tasks, task));
+    private final Thread.Builder lowPriorityThreads =
+            createVirtualThreadBuilder(task -> submitTask(lowPriorityTasks, task));
     private final Thread thread;
     private volatile boolean isSelecting;
     private volatile boolean isClosed;
@@ -52,6 +58,11 @@ final class EventLoop implements AutoCloseable {
     /** Starts a virtual thread that runs only on this loop. */
     Thread startThread(Runnable task) {
         return virtualThreads.start(task);
+    }
+
+    /** As {@link #startThread}, but a backlog of such threads does not delay the others. */
+    Thread startLowPriorityThread(Runnable task) {
+        return lowPriorityThreads.start(task);
     }
 
     void addTimer(Timer timer) {
@@ -70,8 +81,8 @@ final class EventLoop implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private void submitTask(Runnable task) {
-        tasks.add(task);
+    private void submitTask(Queue<Runnable> queue, Runnable task) {
+        queue.add(task);
         if (isSelecting) {
             selector.wakeup();
         }
@@ -86,7 +97,9 @@ final class EventLoop implements AutoCloseable {
                 runTasks();
                 long nextTimerNanos = System.nanoTime() + runTimers();
                 runTasks();
-                waitForWork(startNanos, nextTimerNanos);
+                if (lowPriorityTasks.isEmpty()) {
+                    waitForWork(startNanos, nextTimerNanos);
+                }
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -104,6 +117,10 @@ final class EventLoop implements AutoCloseable {
     private void runTasks() {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
+        }
+        long deadlineNanos = System.nanoTime() + SLICE_NANOS;
+        while (!lowPriorityTasks.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            lowPriorityTasks.remove().run();
         }
     }
 

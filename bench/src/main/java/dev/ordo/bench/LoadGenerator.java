@@ -131,7 +131,8 @@ public final class LoadGenerator {
             loopByPool.put(pool, loop);
             for (int index = poolIndex; index < stream.connectionCount(); index += poolCount) {
                 run.connectingWorkerCount.incrementAndGet();
-                workerThreads.add(loop.startThread(new Worker(run, pool, loop)));
+                var worker = new Worker(run, pool, loop);
+                workerThreads.add(stream.isReadOnly() ? loop.startLowPriorityThread(worker) : loop.startThread(worker));
             }
         }
     }

@@ -9,11 +9,12 @@ import java.util.random.RandomGenerator;
  * The requests of one site that share connections.
  *
  * @param rate in requests a second; may be 0
- * @param isLifo whether an arrival takes the most recently used connection, which is in the CPU's cache. Updates rotate
- *     instead, because they learn of a broken connection at the cost of an unknown outcome, and should not learn it late
+ * @param isReadOnly if so, a backlog of its requests yields to updates, and an arrival takes the most recently used
+ *     connection, which is in the CPU's cache. Updates rotate instead, because they learn of a broken connection at the
+ *     cost of an unknown outcome, and should not learn it late
  */
 record RequestStream(
-        double rate, Burst burst, int connectionCount, boolean isLifo, Function<RandomGenerator, RequestType> mix) {
+        double rate, Burst burst, int connectionCount, boolean isReadOnly, Function<RandomGenerator, RequestType> mix) {
     /** The first-free workload adds one sale from the train for each 20 other updates. */
     private static final double FIRST_FREE_SHARE = 0.05;
     /** By default a stream has the connections that its rate occupies at this mean latency, plus a few. */

@@ -95,7 +95,7 @@ final class WorkerPool implements EventLoop.Timer {
         if (isMeasured) {
             run.lateness.recordLatency(nowNanos - arrivalNanos);
         }
-        IdleWorker worker = stream.isLifo() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
+        IdleWorker worker = stream.isReadOnly() ? idleWorkers.pollLast() : idleWorkers.pollFirst();
         if (worker != null) {
             activeRequestCount++;
             worker.arrivalNanos = arrivalNanos;

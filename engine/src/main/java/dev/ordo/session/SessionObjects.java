@@ -96,9 +96,9 @@ final class SessionObjects {
             throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
         }
         checkCount(name, namedPortals.size(), "maxPortalCount", MAX_PORTAL_COUNT);
-            // A named portal can outlive its statement.
-            portal.statementBytes = HeapEstimates.estimatePlanBytes(portal.statement.text());
-            memory.checkLimit("cursors", estimateBytes() + name.length() + portal.estimateBytes());
+        // A named portal can outlive its statement.
+        portal.statementBytes = HeapEstimates.estimatePlanBytes(portal.statement.text());
+        memory.checkLimit("cursors", estimateBytes() + name.length() + portal.estimateBytes());
         namedPortals.put(name, portal);
     }
 

@@ -27,8 +27,11 @@ public final class SettingValues {
     private static final int ENTRY_BYTES = 64;
     private static final int MAX_SHARED_BYTES = 1 << 20;
 
-    private static final Cache<List<Map<?, String>>, SettingValues> SHARED_VALUES =
-            Caffeine.newBuilder().executor(Runnable::run).maximumWeight(MAX_SHARED_BYTES).<List<Map<?, String>>, SettingValues>weigher((_, shared) -> (int) shared.byteCount).build();
+    private static final Cache<List<Map<?, String>>, SettingValues> SHARED_VALUES = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_SHARED_BYTES)
+            .<List<Map<?, String>>, SettingValues>weigher((_, shared) -> (int) shared.byteCount)
+            .build();
 
     private final EnumMap<Setting, String> values;
     private final Map<String, String> customValues;
