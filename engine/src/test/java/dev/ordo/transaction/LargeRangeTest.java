@@ -149,7 +149,7 @@ class LargeRangeTest {
                 DO $$ DECLARE first_id int; max_price int; BEGIN
                   FOR i IN 1..2 LOOP
                     DELETE FROM carts WHERE id > first_id AND id + price < max_price;
-                    SELECT 0, price INTO first_id, max_price FROM carts WHERE id = 24000;
+                    SELECT 0, price + 3 INTO first_id, max_price FROM carts WHERE id = 24000;
                   END LOOP;
                 END $$""");
         CompletableFuture<Long> commit = commitAfter(true, "UPDATE carts SET price = 10 WHERE id = 24000");
