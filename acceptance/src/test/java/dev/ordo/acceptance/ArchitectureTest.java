@@ -77,4 +77,8 @@ class ArchitectureTest {
                 .callMethod(System.class, "currentTimeMillis")
                 .check(CLASSES);
     }
+
+@Test void theReleaseArchiveNeedsNoFaultLaboratory() {
+noClasses().that().resideOutsideOfPackage("dev.ordo.cli.faults..").should().dependOnClassesThat().resideInAPackage("dev.ordo.cli.faults..").check(CLASSES);
+}
 }

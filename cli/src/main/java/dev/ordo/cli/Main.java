@@ -1,10 +1,12 @@
 package dev.ordo.cli;
 
+import dev.ordo.cli.cluster.CheckoutCommands;
+import java.util.ArrayList;
 import dev.ordo.cli.bench.BenchCommand;
 import dev.ordo.cli.bench.DemoCommand;
 import dev.ordo.cli.cluster.ClusterCommand;
-import dev.ordo.cli.faults.FaultTestCommand;
-import dev.ordo.cli.faults.HistoryCommand;
+import dev.ordo.cli.history.HistoryCommand;
+import java.util.ServiceLoader;
 import dev.ordo.cli.recovery.BackupCommand;
 import dev.ordo.cli.recovery.ImportCommand;
 import dev.ordo.cli.recovery.ReplicaCommand;
@@ -37,7 +39,7 @@ public final class Main {
             ClusterCommand.class,
             BenchCommand.class,
             HistoryCommand.class,
-            FaultTestCommand.class,
+            
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
@@ -57,7 +59,9 @@ public final class Main {
 
     /** Returns the parser of all commands. A usage error has exit code 2, and a command's exception exit code 1. */
     public static CommandLine createCommandLine() {
-        return createCommandLine(SUBCOMMANDS);
+        List<Class<?>> subcommands = new ArrayList<>(SUBCOMMANDS);
+ServiceLoader.load(CheckoutCommands.class).forEach(provider -> subcommands.addAll(provider.listCommands()));
+return createCommandLine(subcommands);
     }
 
     /** Inspecting all commands takes half a second, which a restarting site would spend twice. */

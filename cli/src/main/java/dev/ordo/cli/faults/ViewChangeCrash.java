@@ -1,5 +1,6 @@
 package dev.ordo.cli.faults;
 
+import dev.ordo.cli.history.BurstCommand;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
 import java.io.IOException;

@@ -1,2 +1,2 @@
-/** The commands that record histories and inject faults into a local cluster. See docs/testing.md. */
+/** The command that injects faults into a local cluster. See docs/testing.md. */
 package dev.ordo.cli.faults;

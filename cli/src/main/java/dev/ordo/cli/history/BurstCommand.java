@@ -1,4 +1,4 @@
-package dev.ordo.cli.faults;
+package dev.ordo.cli.history;
 
 import dev.ordo.bench.Endpoint;
 import dev.ordo.checker.Burst;
@@ -13,13 +13,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code ordo history burst}, which {@link ViewChangeCrash} also runs as a process of its own. */
+/** {@code ordo history burst}, which a fault test also runs as a process of its own. */
 @Command(
         name = "burst",
         description =
                 "Opens many connections to one site, prints `ready`, and sends an append on each when standard input ends.")
 public final class BurstCommand implements Callable<Integer> {
-    static final String READY = "ready";
+    public static final String READY = "ready";
 
     @Mixin
     TargetOptions target = new TargetOptions();

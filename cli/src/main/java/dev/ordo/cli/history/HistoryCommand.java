@@ -1,4 +1,4 @@
-package dev.ordo.cli.faults;
+package dev.ordo.cli.history;
 
 import dev.ordo.checker.HistoryAnalysis;
 import dev.ordo.checker.HistoryDirectory;

@@ -1,0 +1,11 @@
+package dev.ordo.cli.faults;
+
+import java.util.List;
+import dev.ordo.cli.cluster.CheckoutCommands;
+/** The only entry to this package, which {@code packaging/build-archive} removes. */
+public final class FaultCommands implements CheckoutCommands {
+    @Override
+    public List<Class<?>> listCommands() {
+        return List.of(FaultTestCommand.class);
+    }
+}
