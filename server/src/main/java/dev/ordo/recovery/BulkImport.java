@@ -1,5 +1,7 @@
 package dev.ordo.recovery;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteSource;
@@ -61,7 +63,10 @@ public final class BulkImport {
     private final long timestamp = DateTimes.fromInstant(Instant.now());
     private final Path storeDirectory;
     private final Consumer<String> progress;
-    private long nextRowId = Long.MIN_VALUE;
+    /** By table oid: whether its foreign keys are still unchecked. */
+private final Map<Integer, Boolean> importedTables = new LinkedHashMap<>();
+
+private long nextRowId = Long.MIN_VALUE;
 
     private BulkImport(Path storeDirectory, Consumer<String> progress) {
         this.storeDirectory = storeDirectory;
@@ -73,7 +78,7 @@ public final class BulkImport {
      *
      * @param password the password of the first user
      * @param schema DDL statements
-     * @param sources loaded in this order, so a referenced table comes before the tables that refer to it
+     * @param sources loaded in this order. A table that precedes one that it refers to is read again to check its keys
      * @param progress receives a line now and then
      */
     public static Backup createBackup(
@@ -85,10 +90,11 @@ public final class BulkImport {
             bulkImport.createSchema(password, schema);
             for (int index = 0; index < sources.size(); index++) {
                 try (InputStream input = sources.get(index).data().openStream()) {
-                    bulkImport.importTable(copies.get(index), sources.get(index).dateOrder(), input);
+                    bulkImport.importTable(copies.subList(index, copies.size()), sources.get(index).dateOrder(), input);
                 }
             }
-            progress.accept("Verifying the files");
+            bulkImport.checkRemainingKeys();
+progress.accept("Verifying the files");
         });
     }
 
@@ -107,48 +113,38 @@ public final class BulkImport {
             Engine.createFoundingState(store, PLACEHOLDER, password.format());
             BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
             ImportContext context = ImportContext.createWithoutRows(timestamp);
-            for (ParsedStatement statement : Parser.parseScript(schema.replaceFirst("^\uFEFF", ""))) {
-                try {
-                    if (!(statement.statement() instanceof DdlStatement)) {
-                        throw SqlException.unsupported("a statement other than DDL in the schema of an import");
-                    }
-                    PreparedSql prepared = sqlEngine.prepare(statement.text(), List.of(), transaction, context);
-                    prepared.execute(new Object[0], transaction, context).close();
-                } catch (SqlException e) {
-                    throw e.withContext("statement: " + statement.text());
-                } finally {
-                    transaction.closeCursors(0);
-                }
-            }
-            nextRowId = context.nextRowId();
+            new ImportSchema(sqlEngine, transaction, context, progress).runScript(schema);
+nextRowId = context.nextRowId();
             commit(store, transaction);
         }
     }
 
-    private void importTable(Copy copy, DateOrder dateOrder, InputStream input) throws IOException {
+    /** Imports the first of remainingCopies. */
+private void importTable(List<Copy> remainingCopies, DateOrder dateOrder, InputStream input) throws IOException {
         Path workDirectory = Files.createDirectory(storeDirectory.resolveSibling("runs"));
         try (BulkLoader loader = new BulkLoader(workDirectory, storeDirectory, StoreFiles.readSeqno(storeDirectory))) {
             try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
                     Snapshot snapshot = store.acquireSnapshot()) {
-                TableImport table = new TableImport(sqlEngine, snapshot, copy, dateOrder, loader, timestamp, progress);
+                TableImport table = new TableImport(sqlEngine, snapshot, remainingCopies, dateOrder, loader, timestamp, progress);
                 nextRowId = table.loadRows(input, nextRowId);
                 commit(store, table.finishSequences());
+importedTables.merge(table.getTableOid(), table.defersForeignKeys(), Boolean::logicalOr);
             }
             loader.ingest();
         } catch (BulkLoader.DuplicateKeyException e) {
             throw describeDuplicate(e.getKey());
         }
         StoreDirectories.deleteRecursively(workDirectory);
-        StoreFiles.readStore(storeDirectory, state -> {
-            sqlEngine.checkDeferrableKeys(
-                    requireNonNull(copy.table()),
-                    new BufferedTransaction(state, ReadMode.BLOCKING),
-                    ImportContext.createWithoutRows(timestamp));
-            return true;
-        });
-    }
+        }
 
-    private SqlException describeDuplicate(byte[] key) {
+/** Checks what a batch of rows cannot: deferrable keys, and foreign keys whose parent rows came later. */
+private void checkRemainingKeys() {
+try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES)); Snapshot snapshot = store.acquireSnapshot()) {
+importedTables.forEach((tableOid, includesForeignKeys) -> sqlEngine.checkImportedRows(tableOid, includesForeignKeys, new BufferedTransaction(snapshot, ReadMode.BLOCKING), ImportContext.createWithoutRows(timestamp)));
+}
+}
+
+private SqlException describeDuplicate(byte[] key) {
         var description = StoreFiles.readStore(
                 storeDirectory,
                 state -> sqlEngine.describeKey(

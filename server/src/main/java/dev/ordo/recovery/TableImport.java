@@ -1,5 +1,6 @@
 package dev.ordo.recovery;
 
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.session.copy.CopyOptions;
 import dev.ordo.session.copy.CopyRowDecoder;
 import dev.ordo.sql.ResultColumn;
@@ -66,20 +67,22 @@ final class TableImport {
     private final BufferedTransaction sequenceTransaction;
     private final Map<Integer, SequencePosition> sequencePositions = new HashMap<>();
     private final Table table;
-    private final CopyRowDecoder decoder;
+    private final boolean defersForeignKeys;
+private final List<SerialColumn> serialColumns;
+private final CopyRowDecoder decoder;
     private final ValueContext valueContext;
 
-    TableImport(
+    /** Prepares the first of remainingCopies. */
+TableImport(
             SqlEngine sqlEngine,
-            StoreReader state,
-            Copy copy,
+            StoreReader state, List<Copy> remainingCopies,
             DateOrder dateOrder,
             BulkLoader loader,
             long timestamp,
             Consumer<String> progress) {
         this.sqlEngine = sqlEngine;
         this.state = state;
-        this.copy = copy;
+        this.copy = remainingCopies.getFirst();
         this.tableName = Objects.requireNonNull(copy.table());
         this.loader = loader;
         this.timestamp = timestamp;
@@ -88,21 +91,24 @@ final class TableImport {
         BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         ImportContext context = ImportContext.createWithoutRows(timestamp);
         List<ResultColumn> columns = sqlEngine
-                .openImportInserter(tableName, copy.columns(), transaction, context)
-                .getColumns();
-        this.table =
-                (Table) new CatalogStore(List.of()).load(transaction).getRelation(tableName, ImportContext.SEARCH_PATH);
-        if (table.foreignKeys().stream().anyMatch(key -> key.referencedTableOid() == table.oid())) {
-            throw SqlException.unsupported("importing table \"%s\", which refers to itself".formatted(table.name()))
-                    .withHint("Add that foreign key with ALTER TABLE after the restore.");
-        }
-        List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
+                .openImportInserter(tableName, copy.columns(), false, transaction, context).getColumns();
+        Catalog catalog = sqlEngine.getCatalogStore().load(transaction);
+this.table = (Table) catalog.getRelation(tableName, ImportContext.SEARCH_PATH);
+List<Integer> remainingOids = remainingCopies.stream().map(each -> catalog.getRelation(Objects.requireNonNull(each.table()), ImportContext.SEARCH_PATH).oid()).toList();
+this.defersForeignKeys = table.foreignKeys().stream().anyMatch(key -> remainingOids.contains(key.referencedTableOid()));
+this.serialColumns = SerialColumn.listColumns(catalog, table, columns);
+List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
         this.decoder = new CopyRowDecoder(table.name(), columns, CopyOptions.parse(copy.options(), columnNames, true));
         context.setDateOrder(dateOrder);
         this.valueContext = sqlEngine.createValueContext(transaction, context);
     }
 
-    /** Gives all rows of {@code input} to the loader, and returns the next unused row id. */
+    int getTableOid() { return table.oid(); }
+
+/** Returns whether the foreign keys are left unchecked, because a table that they refer to is incomplete. */
+boolean defersForeignKeys() { return defersForeignKeys; }
+
+/** Gives all rows of {@code input} to the loader, and returns the next unused row id. */
     long loadRows(InputStream input, long firstRowId) throws IOException {
         int workerCount = Math.clamp(
                 Math.min(
@@ -143,7 +149,8 @@ final class TableImport {
             SequenceStore.writeCounter(
                     sequenceTransaction, position.sequence(), new SequenceStore.Counter(position.lastValue(), true));
         }
-        return sequenceTransaction;
+        serialColumns.forEach(column -> column.advanceSequence(sequenceTransaction));
+return sequenceTransaction;
     }
 
     /** A batch that uses a sequence waits for the earlier ones, so that the values follow the order of the file. */
@@ -182,7 +189,8 @@ final class TableImport {
                 decoder.append(buffer, 0, length);
             }
             for (@Nullable Object[] values; (values = decoder.nextRow(valueContext)) != null; ) {
-                batch.add(new ParsedRow(values, decoder.getLineNumber()));
+                for (SerialColumn column : serialColumns) { column.observeRow(values); }
+batch.add(new ParsedRow(values, decoder.getLineNumber()));
             }
         }
         return batch;
@@ -191,7 +199,7 @@ final class TableImport {
     private void insertBatch(List<ParsedRow> batch, ImportContext context) {
         BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         try {
-            RowInserter inserter = sqlEngine.openImportInserter(tableName, copy.columns(), transaction, context);
+            RowInserter inserter = sqlEngine.openImportInserter(tableName, copy.columns(), !defersForeignKeys, transaction, context);
             for (ParsedRow row : batch) {
                 try {
                     inserter.insertRow(row.values());

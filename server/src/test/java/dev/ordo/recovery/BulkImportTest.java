@@ -47,7 +47,7 @@ class BulkImportTest {
     @Test
     void checksForeignKeys() {
         assertThat(failImport(SCHEMA, "stops", "1\n").code()).isEqualTo("23503");
-        assertThat(failImport(SCHEMA, "staff", "1\t1\n").getMessage()).contains("refers to itself");
+        assertThat(failImport(SCHEMA, "staff", "1\t2\n2\t3\n").detail()).contains("(manager_id)=(3)");
     }
 
     @Test
@@ -58,7 +58,12 @@ class BulkImportTest {
                 .isEqualTo("0A000");
     }
 
-    private SqlException failImport(String schema, String table, String data) {
+    @Test void namesWhatItCannotReadInADump() {
+assertThat(failImport("SET client_encoding = 'LATIN1';", "trips", "").hint()).contains("--encoding=UTF8");
+assertThat(failImport("\\restrict k1\r\n\r\nCREATE DOMAIN d AS int;", "trips", "").context()).isEqualTo("schema, line 3");
+}
+
+private SqlException failImport(String schema, String table, String data) {
         Path backup = directory.resolve("backup");
         var source = new BulkImport.Source(table, "", ByteSource.wrap(data.getBytes(StandardCharsets.UTF_8)));
         SqlException failure = catchThrowableOfType(

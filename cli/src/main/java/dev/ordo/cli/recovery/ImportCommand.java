@@ -34,7 +34,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Spec
     CommandSpec specification;
 
-    @Option(names = "--schema", required = true, paramLabel = "FILE", description = "DDL statements, indexes included.")
+    @Option(names = "--schema", required = true, paramLabel = "FILE", description = "DDL statements, or the output of pg_dump --schema-only.")
     Path schemaFile;
 
     @Option(names = "--output-dir", required = true, paramLabel = "DIR", description = "The new backup's directory.")
@@ -55,7 +55,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "TABLE=FILE",
             arity = "1..*",
-            description = "A table, optionally with a column list, and a file or pipe. Referenced tables come first.")
+            description = "A table, optionally with a column list, and a file or pipe.")
     List<String> sources;
 
     @Override

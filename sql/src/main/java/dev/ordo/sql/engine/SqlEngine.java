@@ -98,14 +98,13 @@ public final class SqlEngine {
     public RowInserter openInserter(
             QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution).openInserter(table, columnNames, true, execution);
+        return createPlanner(execution).openInserter(table, columnNames, RowInserter.Scope.ALL, execution);
     }
 
     /** As {@link #openInserter}, for rows that have been dumped from a database. No trigger fires. */
-    public RowInserter openImportInserter(
-            QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
+public RowInserter openImportInserter(QualifiedName table, List<String> columnNames, boolean checksForeignKeys, KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution).openInserter(table, columnNames, false, execution);
+        return createPlanner(execution).openInserter(table, columnNames, checksForeignKeys ? RowInserter.Scope.CONSTRAINTS : RowInserter.Scope.OWN_TABLE, execution);
     }
 
     /** As {@link #openInserter}, for the next transaction of the staged load with loadOid. */
@@ -113,7 +112,7 @@ public final class SqlEngine {
             int loadOid, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
         Table table = getStagedLoads(transaction, context).resume(loadOid);
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution).openInserter(table, columnNames, false, execution);
+        return createPlanner(execution).openInserter(table, columnNames, RowInserter.Scope.OWN_TABLE, execution);
     }
 
     /** Returns the commands that begin and finish a load of several transactions. */
@@ -165,12 +164,12 @@ public final class SqlEngine {
         };
     }
 
-    /** Checks the deferrable keys of tableName on all of its rows. */
-    public void checkDeferrableKeys(
-            QualifiedName tableName, KeyValueTransaction transaction, ExecutionContext context) {
-        Execution execution = createExecution(transaction, context);
-        Table table = (Table) execution.getCatalog().getRelation(tableName, execution.getExpandedSearchPath());
-        plans.getEnvironment(execution)
+    /** Checks the deferrable keys of a table on all of its rows, and its foreign keys if includesForeignKeys. */
+public void checkImportedRows(int tableOid, boolean includesForeignKeys, KeyValueTransaction transaction, ExecutionContext context) {
+Execution execution = createExecution(transaction, context);
+Table table = execution.getCatalog().getTable(tableOid);
+if (includesForeignKeys) { table.foreignKeys().forEach(key -> new DdlServices(this, execution).validateForeignKey(execution.getCatalog(), table, key)); }
+plans.getEnvironment(execution)
                 .getWriter(table)
                 .listDeferrableKeys()
                 .forEach(key -> key.checkAllEntries(execution));

@@ -190,12 +190,12 @@ public final class StatementPlanner {
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
     public RowInserter openInserter(
-            QualifiedName tableName, List<String> columnNames, boolean firesTriggers, Execution execution) {
-        return openInserter(ModificationBinder.getTable(binder, tableName), columnNames, firesTriggers, execution);
+            QualifiedName tableName, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
+        return openInserter(ModificationBinder.getTable(binder, tableName), columnNames, scope, execution);
     }
 
     /** As the other overload, for a table whose storage may differ from the catalog's. */
-    public RowInserter openInserter(Table table, List<String> columnNames, boolean firesTriggers, Execution execution) {
+    public RowInserter openInserter(Table table, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
@@ -209,7 +209,7 @@ public final class StatementPlanner {
                                     new Scalar.Slot(column.type().withoutModifier(), index, column.name()), column));
         }
         TableWriter writer =
-                table.storageId() == binder.catalog.getTable(table.oid()).storageId()
+                scope != RowInserter.Scope.OWN_TABLE
                         ? binder.environment.getWriter(table)
                         : TableCompiler.compileWriter(binder.environment, table, false);
         return new CopyInserter(
@@ -217,7 +217,7 @@ public final class StatementPlanner {
                 columns,
                 SourcePlanner.toArray(values),
                 binder.callsVolatileRoutine,
-                firesTriggers ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
+                scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 execution);
     }
 }
