@@ -78,7 +78,14 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-@Test void theReleaseArchiveNeedsNoFaultLaboratory() {
-noClasses().that().resideOutsideOfPackage("dev.ordo.cli.faults..").should().dependOnClassesThat().resideInAPackage("dev.ordo.cli.faults..").check(CLASSES);
-}
+    @Test
+    void theReleaseArchiveNeedsNoFaultLaboratory() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("dev.ordo.cli.faults..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("dev.ordo.cli.faults..")
+                .check(CLASSES);
+    }
 }

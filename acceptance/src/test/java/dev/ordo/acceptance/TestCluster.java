@@ -6,6 +6,7 @@ import dev.ordo.cli.cluster.ClusterLayout;
 import dev.ordo.cli.cluster.DelayMatrix;
 import dev.ordo.cli.cluster.FreePorts;
 import dev.ordo.cli.cluster.LocalCluster;
+import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,11 +42,22 @@ public final class TestCluster implements AutoCloseable {
 
     public static TestCluster start(DelayMatrix matrix, Map<String, String> settings)
             throws IOException, InterruptedException {
+        return start(matrix, settings, null);
+    }
+
+    /** Starts one site from a backup whose password is {@link #PASSWORD}. */
+    public static TestCluster restore(Backup backup) throws IOException, InterruptedException {
+        return start(DelayMatrix.createWithoutDelay(1), Map.of(), backup);
+    }
+
+    private static TestCluster start(DelayMatrix matrix, Map<String, String> settings, Backup backup)
+            throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory("ordo-test-");
         var allSettings = new HashMap<>(Map.of(Setting.MEMORY_BUDGET.key(), "2GB", Setting.CPU_COUNT.key(), "2"));
         allSettings.putAll(settings);
         var layout = ClusterLayout.of(FreePorts.findBasePort(), matrix);
-        var testCluster = new TestCluster(directory, LocalCluster.create(directory, layout, PASSWORD, allSettings));
+        var testCluster =
+                new TestCluster(directory, LocalCluster.create(directory, layout, PASSWORD, allSettings, backup));
         try {
             testCluster.cluster.start();
         } catch (IOException | InterruptedException exception) {

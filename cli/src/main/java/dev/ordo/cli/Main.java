@@ -1,12 +1,10 @@
 package dev.ordo.cli;
 
-import dev.ordo.cli.cluster.CheckoutCommands;
-import java.util.ArrayList;
 import dev.ordo.cli.bench.BenchCommand;
 import dev.ordo.cli.bench.DemoCommand;
+import dev.ordo.cli.cluster.CheckoutCommands;
 import dev.ordo.cli.cluster.ClusterCommand;
 import dev.ordo.cli.history.HistoryCommand;
-import java.util.ServiceLoader;
 import dev.ordo.cli.recovery.BackupCommand;
 import dev.ordo.cli.recovery.ImportCommand;
 import dev.ordo.cli.recovery.ReplicaCommand;
@@ -17,8 +15,10 @@ import dev.ordo.cli.site.InitCommand;
 import dev.ordo.cli.site.ServerCommand;
 import dev.ordo.cli.site.StatusCommand;
 import dev.ordo.server.status.Release;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -39,7 +39,6 @@ public final class Main {
             ClusterCommand.class,
             BenchCommand.class,
             HistoryCommand.class,
-            
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
@@ -60,8 +59,8 @@ public final class Main {
     /** Returns the parser of all commands. A usage error has exit code 2, and a command's exception exit code 1. */
     public static CommandLine createCommandLine() {
         List<Class<?>> subcommands = new ArrayList<>(SUBCOMMANDS);
-ServiceLoader.load(CheckoutCommands.class).forEach(provider -> subcommands.addAll(provider.listCommands()));
-return createCommandLine(subcommands);
+        ServiceLoader.load(CheckoutCommands.class).forEach(provider -> subcommands.addAll(provider.listCommands()));
+        return createCommandLine(subcommands);
     }
 
     /** Inspecting all commands takes half a second, which a restarting site would spend twice. */

@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
-import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement.DeclareCursor;
 import dev.ordo.sql.ast.SessionStatement.Fetch;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
@@ -39,22 +37,19 @@ final class CursorCommands {
                 portal.parameters,
                 Formats.TEXT);
         Query syntax = (Query) declaration.query().statement();
-        // A query without a table has no rows to fix now, and its volatile functions see the writes up to the first
-        // FETCH.
-        if (query.isReadOnly()
-                || !SyntaxTrees.findAll(syntax, FromItem.Relation.class).isEmpty()) {
-            cursor.hasRowVersions = !syntax.locking().isEmpty() && !declaration.withHold();
-            Transaction transaction = block.beginStatement();
+        cursor.hasRowVersions = !syntax.locking().isEmpty() && !declaration.withHold();
+        Transaction transaction = block.beginStatement();
+        if (cursor.hasRowVersions) {
             cursor.setResult(transaction.execute(
-                    cursor.hasRowVersions
-                            ? transaction.prepare(portal.statement.text(), query.getParameterTypes(), mode)
-                            : query,
+                    transaction.prepare(portal.statement.text(), query.getParameterTypes(), mode),
                     portal.parameters,
                     mode));
-            block.markResultsReceived();
+        } else if (query.isReadOnly()) {
+            cursor.setResult(transaction.execute(query, portal.parameters, mode));
         } else {
-            cursor.startsAtFetch = true;
+            cursor.setResult(transaction.declareVolatileCursor(query, portal.parameters, mode));
         }
+        block.markResultsReceived();
         objects.addPortal(declaration.name(), cursor);
         if (declaration.withHold()) {
             cursor.ownTransaction = block.detachTransaction();
@@ -65,7 +60,7 @@ final class CursorCommands {
     @Nullable
     Suspension fetch(Fetch fetch, Portal portal, ReadMode mode) {
         Portal cursor = objects.getPortal(fetch.cursorName());
-        if ((cursor.result == null && !cursor.startsAtFetch)
+        if (cursor.result == null
                 || cursor.isComplete
                 || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
             throw new SqlException(
@@ -74,11 +69,6 @@ final class CursorCommands {
         Suspension suspension = block.awaitFetch(cursor);
         if (suspension != null) {
             return suspension;
-        }
-        if (cursor.result == null) {
-            cursor.setResult(
-                    block.beginStatement().execute(requireNonNull(cursor.statement.sql()), cursor.parameters, mode));
-            block.markResultsReceived();
         }
         StatementResult rows = requireNonNull(cursor.result);
         portal.result = new FetchResult(fetch, cursor.hasRowVersions ? () -> nextUnchangedRow(rows) : rows::nextRow);

@@ -50,9 +50,6 @@ final class Portal {
 
     boolean isComplete;
 
-    /** Whether this is a cursor whose query runs at the first FETCH. */
-    boolean startsAtFetch;
-
     /** Whether each row of {@link #result} ends with the versions of the rows that it locks. */
     boolean hasRowVersions;
 

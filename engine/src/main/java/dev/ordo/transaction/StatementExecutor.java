@@ -100,6 +100,19 @@ final class StatementExecutor {
         return new QueryResult(buffered, byteCount, null);
     }
 
+    /** Runs the DECLARE of a {@link VolatileCursor} as a step of current. */
+    QueryResult declareVolatileCursor(
+            PreparedSql query, @Nullable Object[] parameters, RecordingTransaction current, ReadMode mode) {
+        StatementResult source = runGuarded(
+                current, mode, () -> new VolatileCursor(site.sqlEngine, query, parameters, current, context));
+        current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
+        current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
+        return new QueryResult(
+                new BufferedResult(List.of(), 0, ""),
+                0,
+                new StreamingResult(source, current, context, site.memory, streamingResults));
+    }
+
     /** Makes the statement that has just run a step of current. */
     void completeStatement(
             PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current, QueryResult result) {

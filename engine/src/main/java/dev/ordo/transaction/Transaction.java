@@ -196,11 +196,7 @@ public final class Transaction {
         if (mode == ReadMode.NON_BLOCKING && (statement.isDdl() || site.longStatements.contains(statement))) {
             throw WouldBlockException.INSTANCE;
         }
-        RecordingTransaction current = enterStatement(isUpdate, mode);
-        if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
-            site.admission.checkFirstWrite();
-        }
-        retry = null;
+        RecordingTransaction current = admitStatement(isUpdate, mode);
         QueryResult result =
                 executor.runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
         if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
@@ -215,6 +211,22 @@ public final class Transaction {
         }
         executor.completeStatement(statement, parameters, current, result);
         return result;
+    }
+
+    /** Declares a cursor for a query that is not read-only. Unlike {@link #execute}, it computes no row yet. */
+    public QueryResult declareVolatileCursor(PreparedSql query, @Nullable Object[] parameters, ReadMode mode) {
+        QueryResult result = executor.declareVolatileCursor(query, parameters, admitStatement(true, mode), mode);
+        growthGate.recordUpdate("");
+        return result;
+    }
+
+    private RecordingTransaction admitStatement(boolean isUpdate, ReadMode mode) {
+        RecordingTransaction current = enterStatement(isUpdate, mode);
+        if (isUpdate && !options.isReadOnly() && current.getWriteCount() == 0) {
+            site.admission.checkFirstWrite();
+        }
+        retry = null;
+        return current;
     }
 
     /** Returns whether the statements so far have the same results on the latest snapshot, which then replaces theirs. */

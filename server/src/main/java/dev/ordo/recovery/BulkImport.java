@@ -1,15 +1,8 @@
 package dev.ordo.recovery;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.io.ByteSource;
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.SiteObjects;
-import dev.ordo.sql.ast.DdlStatement;
-import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.ast.SessionStatement.Copy;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.engine.SqlEngine;
@@ -33,7 +26,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -64,9 +59,9 @@ public final class BulkImport {
     private final Path storeDirectory;
     private final Consumer<String> progress;
     /** By table oid: whether its foreign keys are still unchecked. */
-private final Map<Integer, Boolean> importedTables = new LinkedHashMap<>();
+    private final Map<Integer, Boolean> importedTables = new LinkedHashMap<>();
 
-private long nextRowId = Long.MIN_VALUE;
+    private long nextRowId = Long.MIN_VALUE;
 
     private BulkImport(Path storeDirectory, Consumer<String> progress) {
         this.storeDirectory = storeDirectory;
@@ -90,11 +85,14 @@ private long nextRowId = Long.MIN_VALUE;
             bulkImport.createSchema(password, schema);
             for (int index = 0; index < sources.size(); index++) {
                 try (InputStream input = sources.get(index).data().openStream()) {
-                    bulkImport.importTable(copies.subList(index, copies.size()), sources.get(index).dateOrder(), input);
+                    bulkImport.importTable(
+                            copies.subList(index, copies.size()),
+                            sources.get(index).dateOrder(),
+                            input);
                 }
             }
             bulkImport.checkRemainingKeys();
-progress.accept("Verifying the files");
+            progress.accept("Verifying the files");
         });
     }
 
@@ -114,37 +112,43 @@ progress.accept("Verifying the files");
             BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
             ImportContext context = ImportContext.createWithoutRows(timestamp);
             new ImportSchema(sqlEngine, transaction, context, progress).runScript(schema);
-nextRowId = context.nextRowId();
+            nextRowId = context.nextRowId();
             commit(store, transaction);
         }
     }
 
     /** Imports the first of remainingCopies. */
-private void importTable(List<Copy> remainingCopies, DateOrder dateOrder, InputStream input) throws IOException {
+    private void importTable(List<Copy> remainingCopies, DateOrder dateOrder, InputStream input) throws IOException {
         Path workDirectory = Files.createDirectory(storeDirectory.resolveSibling("runs"));
         try (BulkLoader loader = new BulkLoader(workDirectory, storeDirectory, StoreFiles.readSeqno(storeDirectory))) {
             try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
                     Snapshot snapshot = store.acquireSnapshot()) {
-                TableImport table = new TableImport(sqlEngine, snapshot, remainingCopies, dateOrder, loader, timestamp, progress);
+                TableImport table =
+                        new TableImport(sqlEngine, snapshot, remainingCopies, dateOrder, loader, timestamp, progress);
                 nextRowId = table.loadRows(input, nextRowId);
                 commit(store, table.finishSequences());
-importedTables.merge(table.getTableOid(), table.defersForeignKeys(), Boolean::logicalOr);
+                importedTables.merge(table.getTableOid(), table.defersForeignKeys(), Boolean::logicalOr);
             }
             loader.ingest();
         } catch (BulkLoader.DuplicateKeyException e) {
             throw describeDuplicate(e.getKey());
         }
         StoreDirectories.deleteRecursively(workDirectory);
+    }
+
+    /** Checks what a batch of rows cannot: deferrable keys, and foreign keys whose parent rows came later. */
+    private void checkRemainingKeys() {
+        try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
+                Snapshot snapshot = store.acquireSnapshot()) {
+            importedTables.forEach((tableOid, includesForeignKeys) -> sqlEngine.checkImportedRows(
+                    tableOid,
+                    includesForeignKeys,
+                    new BufferedTransaction(snapshot, ReadMode.BLOCKING),
+                    ImportContext.createWithoutRows(timestamp)));
         }
+    }
 
-/** Checks what a batch of rows cannot: deferrable keys, and foreign keys whose parent rows came later. */
-private void checkRemainingKeys() {
-try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES)); Snapshot snapshot = store.acquireSnapshot()) {
-importedTables.forEach((tableOid, includesForeignKeys) -> sqlEngine.checkImportedRows(tableOid, includesForeignKeys, new BufferedTransaction(snapshot, ReadMode.BLOCKING), ImportContext.createWithoutRows(timestamp)));
-}
-}
-
-private SqlException describeDuplicate(byte[] key) {
+    private SqlException describeDuplicate(byte[] key) {
         var description = StoreFiles.readStore(
                 storeDirectory,
                 state -> sqlEngine.describeKey(

@@ -24,7 +24,7 @@ final class ImportContext implements ExecutionContext {
     private final ToLongFunction<Sequence> sequences;
     private final DeferredConstraints deferredConstraints = new DeferredConstraints();
     private long nextRowId;
-private List<String> searchPath = SEARCH_PATH;
+    private List<String> searchPath = SEARCH_PATH;
 
     /** Creates a context whose row ids count up from {@code firstRowId}. A running cluster uses only positive ones. */
     ImportContext(long timestamp, long firstRowId, ToLongFunction<Sequence> sequences) {
@@ -47,9 +47,12 @@ private List<String> searchPath = SEARCH_PATH;
 
     @Override
     public List<String> getSearchPath() {
-        return searchPath; }
+        return searchPath;
+    }
 
-void setSearchPath(List<String> newSearchPath) { searchPath = newSearchPath; }
+    void setSearchPath(List<String> newSearchPath) {
+        searchPath = newSearchPath;
+    }
 
     void setDateOrder(DateOrder newDateOrder) {
         dateOrder = newDateOrder;

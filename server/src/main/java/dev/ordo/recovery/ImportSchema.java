@@ -1,29 +1,37 @@
 package dev.ordo.recovery;
 
-import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.sql.parser.Identifiers;
-import dev.ordo.statemachine.BufferedTransaction;
-import java.util.regex.Pattern;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.ObjectName;
-import dev.ordo.sql.error.SqlException;
-import java.util.Set;
-import java.util.Map;
 import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement;
-import java.util.function.Consumer;
-import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.ParsedStatement;
-import java.util.regex.Matcher;
-import java.util.List;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.statemachine.BufferedTransaction;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Runs the schema of an import: DDL, and what {@code pg_dump --schema-only} writes around it. */
 final class ImportSchema {
     /** The psql command that begins a dump. Its random key tells it and its counterpart from the text of a routine. */
     private static final Pattern RESTRICT_COMMAND = Pattern.compile("^\\\\restrict (\\w+)$", Pattern.MULTILINE);
 
-    private static final Set<String> IGNORED_SETTINGS = Set.of("statement_timeout", "lock_timeout", "idle_in_transaction_session_timeout",
-            "transaction_timeout", "check_function_bodies", "xmloption", "client_min_messages", "row_security");
+    private static final Set<String> IGNORED_SETTINGS = Set.of(
+            "statement_timeout",
+            "lock_timeout",
+            "idle_in_transaction_session_timeout",
+            "transaction_timeout",
+            "check_function_bodies",
+            "xmloption",
+            "client_min_messages",
+            "row_security");
 
     /** The settings that an import accepts with these values only. */
     private static final Map<String, Set<String>> FIXED_SETTINGS = Map.of(
@@ -38,7 +46,8 @@ final class ImportSchema {
     private final ImportContext context;
     private final Consumer<String> progress;
 
-    ImportSchema(SqlEngine sqlEngine, BufferedTransaction transaction, ImportContext context, Consumer<String> progress) {
+    ImportSchema(
+            SqlEngine sqlEngine, BufferedTransaction transaction, ImportContext context, Consumer<String> progress) {
         this.sqlEngine = sqlEngine;
         this.transaction = transaction;
         this.context = context;
@@ -64,7 +73,11 @@ final class ImportSchema {
         try {
             return Parser.parseScript(text);
         } catch (SqlException e) {
-            long lineNumber = 1 + text.codePoints().limit(e.position()).filter(character -> character == '\n').count();
+            long lineNumber = 1
+                    + text.codePoints()
+                            .limit(e.position())
+                            .filter(character -> character == '\n')
+                            .count();
             throw e.withContext(e.position() == 0 ? "schema" : "schema, line " + lineNumber);
         }
     }
@@ -76,9 +89,12 @@ final class ImportSchema {
                 executeSql(parsed.text());
             }
             case SessionStatement.SetVariable set -> applySetting(set);
-            case Query _ when parsed.text().equals("SELECT pg_catalog.set_config('search_path', '', false)") -> context.setSearchPath(List.of());
-            default -> throw SqlException.unsupported("a statement other than DDL in the schema of an import")
-                    .withHint("Write the schema with pg_dump --schema-only, and each table with COPY.");
+            case Query _
+            when parsed.text().equals("SELECT pg_catalog.set_config('search_path', '', false)") ->
+                context.setSearchPath(List.of());
+            default ->
+                throw SqlException.unsupported("a statement other than DDL in the schema of an import")
+                        .withHint("Write the schema with pg_dump --schema-only, and each table with COPY.");
         }
     }
 
@@ -86,7 +102,8 @@ final class ImportSchema {
         String value = String.join(", ", set.values());
         if (set.name().equals("search_path")) {
             context.setSearchPath(set.values().isEmpty() ? ImportContext.SEARCH_PATH : set.values());
-        } else if (!IGNORED_SETTINGS.contains(set.name()) && !FIXED_SETTINGS.getOrDefault(set.name(), Set.of()).contains(Ascii.toLowerCase(value))) {
+        } else if (!IGNORED_SETTINGS.contains(set.name())
+                && !FIXED_SETTINGS.getOrDefault(set.name(), Set.of()).contains(Ascii.toLowerCase(value))) {
             throw SqlException.unsupported("%s = '%s' in the schema of an import".formatted(set.name(), value))
                     .withHint("Run pg_dump with --encoding=UTF8 and --no-tablespaces.");
         }
@@ -103,7 +120,9 @@ final class ImportSchema {
 
     /** A dump has no roles. Giving their objects to the administrator instead would raise the privileges of its routines. */
     private void createMissingRole(String name) {
-        if (!name.equals("public") && !name.equals(ObjectName.CURRENT_ROLE) && sqlEngine.getCatalogStore().load(transaction).findRole(name) == null) {
+        if (!name.equals("public")
+                && !name.equals(ObjectName.CURRENT_ROLE)
+                && sqlEngine.getCatalogStore().load(transaction).findRole(name) == null) {
             executeSql("CREATE ROLE " + Identifiers.quote(name));
             progress.accept("Created the role %s, which cannot log in".formatted(name));
         }
@@ -111,7 +130,10 @@ final class ImportSchema {
 
     private void executeSql(String text) {
         try {
-            sqlEngine.prepare(text, List.of(), transaction, context).execute(new Object[0], transaction, context).close();
+            sqlEngine
+                    .prepare(text, List.of(), transaction, context)
+                    .execute(new Object[0], transaction, context)
+                    .close();
         } finally {
             transaction.closeCursors(0);
         }

@@ -1,18 +1,19 @@
 package dev.ordo.recovery;
 
-import dev.ordo.sql.keyspace.KeyValueTransaction;
-import java.util.ArrayList;
-import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.Catalog;
-import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Sequence;
-import java.util.List;
-import dev.ordo.sql.ast.Expression;
-import com.google.common.collect.Iterables;
 import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** An imported column whose default is a sequence. A schema has no sequence positions, so the values determine it. */
 final class SerialColumn {
     private final int valueIndex;
@@ -28,9 +29,13 @@ final class SerialColumn {
     static List<SerialColumn> listColumns(Catalog catalog, Table table, List<ResultColumn> importedColumns) {
         List<SerialColumn> columns = new ArrayList<>();
         for (int index = 0; index < importedColumns.size(); index++) {
-            SourceExpression source = table.getColumn(importedColumns.get(index).columnId()).defaultValue();
-            if (source != null && source.expression() instanceof Expression.FunctionCall call && call.name().name().equals("nextval")) {
-                for (Sequence sequence : Iterables.filter(NameRewriter.findReferences(catalog, source), Sequence.class)) {
+            SourceExpression source =
+                    table.getColumn(importedColumns.get(index).columnId()).defaultValue();
+            if (source != null
+                    && source.expression() instanceof Expression.FunctionCall call
+                    && call.name().name().equals("nextval")) {
+                for (Sequence sequence :
+                        Iterables.filter(NameRewriter.findReferences(catalog, source), Sequence.class)) {
                     columns.add(new SerialColumn(index, sequence));
                 }
             }
@@ -39,7 +44,9 @@ final class SerialColumn {
     }
 
     void observeRow(@Nullable Object[] values) {
-        if (values[valueIndex] instanceof Long value && value >= sequence.minValue() && value <= sequence.maxValue()
+        if (values[valueIndex] instanceof Long value
+                && value >= sequence.minValue()
+                && value <= sequence.maxValue()
                 && (lastValue == null || isAtOrAfter(value, lastValue))) {
             lastValue = value;
         }
@@ -47,7 +54,10 @@ final class SerialColumn {
 
     /** Makes the sequence continue after the observed values, unless it is past them. */
     void advanceSequence(KeyValueTransaction transaction) {
-        if (lastValue != null && isAtOrAfter(lastValue, SequenceStore.readCounter(transaction, sequence).lastValue())) {
+        if (lastValue != null
+                && isAtOrAfter(
+                        lastValue,
+                        SequenceStore.readCounter(transaction, sequence).lastValue())) {
             SequenceStore.writeCounter(transaction, sequence, new SequenceStore.Counter(lastValue, true));
         }
     }

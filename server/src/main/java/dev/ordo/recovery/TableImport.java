@@ -1,13 +1,12 @@
 package dev.ordo.recovery;
 
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.session.copy.CopyOptions;
 import dev.ordo.session.copy.CopyRowDecoder;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement.Copy;
-import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.Table;
@@ -68,14 +67,15 @@ final class TableImport {
     private final Map<Integer, SequencePosition> sequencePositions = new HashMap<>();
     private final Table table;
     private final boolean defersForeignKeys;
-private final List<SerialColumn> serialColumns;
-private final CopyRowDecoder decoder;
+    private final List<SerialColumn> serialColumns;
+    private final CopyRowDecoder decoder;
     private final ValueContext valueContext;
 
     /** Prepares the first of remainingCopies. */
-TableImport(
+    TableImport(
             SqlEngine sqlEngine,
-            StoreReader state, List<Copy> remainingCopies,
+            StoreReader state,
+            List<Copy> remainingCopies,
             DateOrder dateOrder,
             BulkLoader loader,
             long timestamp,
@@ -91,24 +91,33 @@ TableImport(
         BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         ImportContext context = ImportContext.createWithoutRows(timestamp);
         List<ResultColumn> columns = sqlEngine
-                .openImportInserter(tableName, copy.columns(), false, transaction, context).getColumns();
+                .openImportInserter(tableName, copy.columns(), false, transaction, context)
+                .getColumns();
         Catalog catalog = sqlEngine.getCatalogStore().load(transaction);
-this.table = (Table) catalog.getRelation(tableName, ImportContext.SEARCH_PATH);
-List<Integer> remainingOids = remainingCopies.stream().map(each -> catalog.getRelation(Objects.requireNonNull(each.table()), ImportContext.SEARCH_PATH).oid()).toList();
-this.defersForeignKeys = table.foreignKeys().stream().anyMatch(key -> remainingOids.contains(key.referencedTableOid()));
-this.serialColumns = SerialColumn.listColumns(catalog, table, columns);
-List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
+        this.table = (Table) catalog.getRelation(tableName, ImportContext.SEARCH_PATH);
+        List<Integer> remainingOids = remainingCopies.stream()
+                .map(each -> catalog.getRelation(Objects.requireNonNull(each.table()), ImportContext.SEARCH_PATH)
+                        .oid())
+                .toList();
+        this.defersForeignKeys =
+                table.foreignKeys().stream().anyMatch(key -> remainingOids.contains(key.referencedTableOid()));
+        this.serialColumns = SerialColumn.listColumns(catalog, table, columns);
+        List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
         this.decoder = new CopyRowDecoder(table.name(), columns, CopyOptions.parse(copy.options(), columnNames, true));
         context.setDateOrder(dateOrder);
         this.valueContext = sqlEngine.createValueContext(transaction, context);
     }
 
-    int getTableOid() { return table.oid(); }
+    int getTableOid() {
+        return table.oid();
+    }
 
-/** Returns whether the foreign keys are left unchecked, because a table that they refer to is incomplete. */
-boolean defersForeignKeys() { return defersForeignKeys; }
+    /** Returns whether the foreign keys are left unchecked, because a table that they refer to is incomplete. */
+    boolean defersForeignKeys() {
+        return defersForeignKeys;
+    }
 
-/** Gives all rows of {@code input} to the loader, and returns the next unused row id. */
+    /** Gives all rows of {@code input} to the loader, and returns the next unused row id. */
     long loadRows(InputStream input, long firstRowId) throws IOException {
         int workerCount = Math.clamp(
                 Math.min(
@@ -150,7 +159,7 @@ boolean defersForeignKeys() { return defersForeignKeys; }
                     sequenceTransaction, position.sequence(), new SequenceStore.Counter(position.lastValue(), true));
         }
         serialColumns.forEach(column -> column.advanceSequence(sequenceTransaction));
-return sequenceTransaction;
+        return sequenceTransaction;
     }
 
     /** A batch that uses a sequence waits for the earlier ones, so that the values follow the order of the file. */
@@ -189,8 +198,10 @@ return sequenceTransaction;
                 decoder.append(buffer, 0, length);
             }
             for (@Nullable Object[] values; (values = decoder.nextRow(valueContext)) != null; ) {
-                for (SerialColumn column : serialColumns) { column.observeRow(values); }
-batch.add(new ParsedRow(values, decoder.getLineNumber()));
+                for (SerialColumn column : serialColumns) {
+                    column.observeRow(values);
+                }
+                batch.add(new ParsedRow(values, decoder.getLineNumber()));
             }
         }
         return batch;
@@ -199,7 +210,8 @@ batch.add(new ParsedRow(values, decoder.getLineNumber()));
     private void insertBatch(List<ParsedRow> batch, ImportContext context) {
         BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         try {
-            RowInserter inserter = sqlEngine.openImportInserter(tableName, copy.columns(), !defersForeignKeys, transaction, context);
+            RowInserter inserter =
+                    sqlEngine.openImportInserter(tableName, copy.columns(), !defersForeignKeys, transaction, context);
             for (ParsedRow row : batch) {
                 try {
                     inserter.insertRow(row.values());

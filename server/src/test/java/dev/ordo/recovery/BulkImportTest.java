@@ -58,12 +58,16 @@ class BulkImportTest {
                 .isEqualTo("0A000");
     }
 
-    @Test void namesWhatItCannotReadInADump() {
-assertThat(failImport("SET client_encoding = 'LATIN1';", "trips", "").hint()).contains("--encoding=UTF8");
-assertThat(failImport("\\restrict k1\r\n\r\nCREATE DOMAIN d AS int;", "trips", "").context()).isEqualTo("schema, line 3");
-}
+    @Test
+    void namesWhatItCannotReadInADump() {
+        assertThat(failImport("SET client_encoding = 'LATIN1';", "trips", "").hint())
+                .contains("--encoding=UTF8");
+        assertThat(failImport("\\restrict k1\r\n\r\nCREATE DOMAIN d AS int;", "trips", "")
+                        .context())
+                .isEqualTo("schema, line 3");
+    }
 
-private SqlException failImport(String schema, String table, String data) {
+    private SqlException failImport(String schema, String table, String data) {
         Path backup = directory.resolve("backup");
         var source = new BulkImport.Source(table, "", ByteSource.wrap(data.getBytes(StandardCharsets.UTF_8)));
         SqlException failure = catchThrowableOfType(

@@ -5,15 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Inserts rows into one table within one transaction, as COPY FROM does: with defaults, constraints, indexes and triggers. */
 public interface RowInserter {
-/** What an inserter enforces. */
-enum Scope {
-/** The constraints other than foreign keys. The table's storage may differ from the catalog's. */
-OWN_TABLE,
-/** All constraints. */
-CONSTRAINTS,
-/** All constraints, and triggers. */
-ALL
-}
+    /** What an inserter enforces. */
+    enum Scope {
+        /** The constraints other than foreign keys. The table's storage may differ from the catalog's. */
+        OWN_TABLE,
+        /** All constraints. */
+        CONSTRAINTS,
+        /** All constraints, and triggers. */
+        ALL
+    }
 
     /** Returns the columns that {@link #insertRow} takes. */
     List<ResultColumn> getColumns();

@@ -1,13 +1,20 @@
 package dev.ordo.acceptance.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.ByteSource;
+import dev.ordo.acceptance.TestCluster;
+import dev.ordo.recovery.Backup;
+import dev.ordo.recovery.BulkImport;
 import dev.ordo.sql.PostgresServer;
-import java.net.URI;
+import dev.ordo.sql.auth.ScramVerifier;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Restores a real PostgreSQL's dump, and compares the answers of both servers. */
 class PgDumpTest extends SingleSiteFixture {
@@ -29,24 +36,48 @@ class PgDumpTest extends SingleSiteFixture {
         return client.attempt("psql", "-X", "-At", "-v", "VERBOSITY=sqlstate", "-c", statement);
     }
 
+    private Program loadSource(Connection postgres) throws Exception {
+        Program source = createPostgresProgram(postgres);
+        source.run("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", getResourcePath("dump_source.sql"));
+        return source;
+    }
+
+    private static void compareAnswers(Program source, Program target) throws Exception {
+        for (String statement : STATEMENTS) {
+            Program.Outcome expected = runStatement(source, statement);
+            assertThat(expected.output()).as(statement).isNotBlank();
+            assertThat(runStatement(target, statement)).as(statement).isEqualTo(expected);
+        }
+    }
+
     @Test
     void schemaAndDataMoveIn() throws Exception {
         try (Connection postgres = PostgresServer.connectToNewDatabase()) {
-            URI url = URI.create(postgres.getMetaData().getURL().substring("jdbc:".length()));
-            Program source = new Program(
-                    cluster.getDirectory(),
-                    Map.of(
-                            "PGHOST", url.getHost(),
-                            "PGPORT", Integer.toString(url.getPort()),
-                            "PGUSER", "ordo",
-                            "PGDATABASE", postgres.getCatalog()));
-            source.run("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", getResourcePath("dump_source.sql"));
+            Program source = loadSource(postgres);
             source.run("pg_dump", "-f", "dump.sql");
             program.run("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", "dump.sql");
-            for (String statement : STATEMENTS) {
-                Program.Outcome expected = runStatement(source, statement);
-                assertThat(expected.output()).as(statement).isNotBlank();
-                assertThat(runStatement(program, statement)).as(statement).isEqualTo(expected);
+            compareAnswers(source, program);
+        }
+    }
+
+    @Test
+    void importReadsTheSchemaAndTablesInAnyOrder(@TempDir Path directory) throws Exception {
+        try (Connection postgres = PostgresServer.connectToNewDatabase()) {
+            Program source = loadSource(postgres);
+            List<BulkImport.Source> tables = new ArrayList<>();
+            for (String table : List.of("rail.bookings", "rail.customers", "rail.seats", "rail.changes")) {
+                String rows = source.run("psql", "-X", "-c", "COPY " + table + " TO STDOUT");
+                tables.add(new BulkImport.Source(table, "", ByteSource.wrap(rows.getBytes(UTF_8))));
+            }
+            // PostgreSQL 17 and later also write this privilege.
+            String schema = source.run("pg_dump", "--schema-only") + "GRANT SELECT, MAINTAIN ON rail.seats TO clerk;";
+            Backup backup = BulkImport.createBackup(
+                    directory.resolve("backup"), ScramVerifier.create(TestCluster.PASSWORD), schema, tables, _ -> {});
+
+            try (TestCluster imported = TestCluster.restore(backup)) {
+                Program target = createProgram(imported);
+                runStatement(target, "SELECT nextval('rail.invoice_numbers')");
+                compareAnswers(source, target);
             }
         }
     }

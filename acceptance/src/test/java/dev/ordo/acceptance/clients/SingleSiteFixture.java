@@ -2,8 +2,11 @@ package dev.ordo.acceptance.clients;
 
 import dev.ordo.acceptance.TestCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,7 +24,11 @@ abstract class SingleSiteFixture {
         cluster = startCluster();
         jdbcUrl = "jdbc:postgresql://127.0.0.1:%d/ordo?user=ordo&password=%s"
                 .formatted(cluster.getPort(1), TestCluster.PASSWORD);
-        program = new Program(
+        program = createProgram(cluster);
+    }
+
+    static Program createProgram(TestCluster cluster) {
+        return new Program(
                 cluster.getDirectory(),
                 Map.of(
                         "PGHOST",
@@ -36,6 +43,21 @@ abstract class SingleSiteFixture {
                         "ordo",
                         "NODE_PATH",
                         cluster.getDirectory().resolve("node_modules").toString()));
+    }
+
+    Program createPostgresProgram(Connection postgres) throws SQLException {
+        URI url = URI.create(postgres.getMetaData().getURL().substring("jdbc:".length()));
+        return new Program(
+                cluster.getDirectory(),
+                Map.of(
+                        "PGHOST",
+                        url.getHost(),
+                        "PGPORT",
+                        Integer.toString(url.getPort()),
+                        "PGUSER",
+                        "ordo",
+                        "PGDATABASE",
+                        postgres.getCatalog()));
     }
 
     /** A subclass may start further sites. The programs connect to the first. */

@@ -1,7 +1,8 @@
 package dev.ordo.cli.faults;
 
-import java.util.List;
 import dev.ordo.cli.cluster.CheckoutCommands;
+import java.util.List;
+
 /** The only entry to this package, which {@code packaging/build-archive} removes. */
 public final class FaultCommands implements CheckoutCommands {
     @Override

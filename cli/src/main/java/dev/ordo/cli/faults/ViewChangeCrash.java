@@ -1,8 +1,8 @@
 package dev.ordo.cli.faults;
 
-import dev.ordo.cli.history.BurstCommand;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
+import dev.ordo.cli.history.BurstCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -34,7 +34,11 @@ public final class ImportCommand implements Callable<Integer> {
     @Spec
     CommandSpec specification;
 
-    @Option(names = "--schema", required = true, paramLabel = "FILE", description = "DDL statements, or the output of pg_dump --schema-only.")
+    @Option(
+            names = "--schema",
+            required = true,
+            paramLabel = "FILE",
+            description = "DDL statements, or the output of pg_dump --schema-only.")
     Path schemaFile;
 
     @Option(names = "--output-dir", required = true, paramLabel = "DIR", description = "The new backup's directory.")

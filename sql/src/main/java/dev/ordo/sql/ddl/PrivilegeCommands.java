@@ -83,6 +83,8 @@ final class PrivilegeCommands {
         List<Privilege> privileges = statement.privileges().isEmpty()
                 ? applicable
                 : statement.privileges().stream()
+                        // Dumps of PostgreSQL 17 grant MAINTAIN, whose commands have no effect here.
+                        .filter(name -> !name.equals("maintain"))
                         .map(name -> getPrivilege(name, applicable, kind))
                         .toList();
         List<Grant> grants = new ArrayList<>(oldGrants);

@@ -96,7 +96,7 @@ final class CachedStatement implements PreparedSql {
         return current.isValidFor(execution) ? current.plan() : null;
     }
 
-    private StatementPlan getPlan(Execution execution) {
+    StatementPlan getPlan(Execution execution) {
         PlanVersion current = version;
         if (current.isValidFor(execution) || isDdl()) {
             return current.plan();

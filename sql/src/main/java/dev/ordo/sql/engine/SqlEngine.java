@@ -94,6 +94,17 @@ public final class SqlEngine {
                 .execute(parameters, execution);
     }
 
+    /** Opens a query whose rows are computed one by one. It reads reader, and its volatile functions use transaction. */
+    public StatementResult openCursor(
+            PreparedSql query,
+            @Nullable Object[] parameters,
+            KeyValueTransaction reader,
+            KeyValueTransaction transaction,
+            ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        return ((CachedStatement) query).getPlan(execution).openCursor(parameters, reader, execution);
+    }
+
     /** Opens an inserter for columnNames of table, or for all of its columns if the list is empty. */
     public RowInserter openInserter(
             QualifiedName table, List<String> columnNames, KeyValueTransaction transaction, ExecutionContext context) {
@@ -102,9 +113,19 @@ public final class SqlEngine {
     }
 
     /** As {@link #openInserter}, for rows that have been dumped from a database. No trigger fires. */
-public RowInserter openImportInserter(QualifiedName table, List<String> columnNames, boolean checksForeignKeys, KeyValueTransaction transaction, ExecutionContext context) {
+    public RowInserter openImportInserter(
+            QualifiedName table,
+            List<String> columnNames,
+            boolean checksForeignKeys,
+            KeyValueTransaction transaction,
+            ExecutionContext context) {
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution).openInserter(table, columnNames, checksForeignKeys ? RowInserter.Scope.CONSTRAINTS : RowInserter.Scope.OWN_TABLE, execution);
+        return createPlanner(execution)
+                .openInserter(
+                        table,
+                        columnNames,
+                        checksForeignKeys ? RowInserter.Scope.CONSTRAINTS : RowInserter.Scope.OWN_TABLE,
+                        execution);
     }
 
     /** As {@link #openInserter}, for the next transaction of the staged load with loadOid. */
@@ -165,11 +186,16 @@ public RowInserter openImportInserter(QualifiedName table, List<String> columnNa
     }
 
     /** Checks the deferrable keys of a table on all of its rows, and its foreign keys if includesForeignKeys. */
-public void checkImportedRows(int tableOid, boolean includesForeignKeys, KeyValueTransaction transaction, ExecutionContext context) {
-Execution execution = createExecution(transaction, context);
-Table table = execution.getCatalog().getTable(tableOid);
-if (includesForeignKeys) { table.foreignKeys().forEach(key -> new DdlServices(this, execution).validateForeignKey(execution.getCatalog(), table, key)); }
-plans.getEnvironment(execution)
+    public void checkImportedRows(
+            int tableOid, boolean includesForeignKeys, KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        Table table = execution.getCatalog().getTable(tableOid);
+        if (includesForeignKeys) {
+            table.foreignKeys()
+                    .forEach(key ->
+                            new DdlServices(this, execution).validateForeignKey(execution.getCatalog(), table, key));
+        }
+        plans.getEnvironment(execution)
                 .getWriter(table)
                 .listDeferrableKeys()
                 .forEach(key -> key.checkAllEntries(execution));

@@ -4,6 +4,7 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.replay.ValueCosts;
@@ -114,12 +115,22 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
 
             @Override
             public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
+                return templatePlan.execute(parseLiterals(execution), execution);
+            }
+
+            @Override
+            public StatementResult openCursor(
+                    @Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {
+                return templatePlan.openCursor(parseLiterals(execution), reader, execution);
+            }
+
+            private @Nullable Object[] parseLiterals(Execution execution) {
                 @Nullable Object[] values = new Object[literals.size()];
                 for (int i = 0; i < values.length; i++) {
                     ValueCosts.chargeCast(literals.get(i), Types.TEXT, parameterTypes.get(i), execution);
                     values[i] = TextFormat.parse(parameterTypes.get(i), literals.get(i), execution);
                 }
-                return templatePlan.execute(values, execution);
+                return values;
             }
         };
     }

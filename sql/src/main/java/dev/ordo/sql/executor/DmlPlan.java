@@ -2,9 +2,11 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +92,8 @@ public record DmlPlan(
         }
         chargeStart(execution);
         if (effect == Effect.NONE) {
-            return new QueryResult(new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
+            return new QueryResult(
+                    new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]), root::open);
         }
         if (isModifying) {
             execution.checkWriteAllowed("INSERT, UPDATE or DELETE");
@@ -104,6 +107,40 @@ public record DmlPlan(
             return new CompletedResult(tagPrefix, rowCount, rows);
         } finally {
             execution.events = outerEvents;
+        }
+    }
+
+    @Override
+    public StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {
+        if (isModifying) {
+            throw SqlException.unsupported("a cursor with INSERT, UPDATE or DELETE in WITH");
+        }
+        execution.rootOperator = root;
+        chargeStart(execution);
+        return new QueryResult(new Frame(execution, reader, parameters, new Object[slotCount]), LazyCursor::new);
+    }
+
+    /** Opens root at the first row. Other statements of the transaction may run between any two rows. */
+    private final class LazyCursor implements Cursor {
+        private final Frame frame;
+        private @Nullable Cursor rows;
+
+        LazyCursor(Frame frame) {
+            this.frame = frame;
+        }
+
+        @Override
+        public boolean next() {
+            frame.execution.reloadSession();
+            rows = rows != null ? rows : root.open(frame);
+            return rows.next();
+        }
+
+        @Override
+        public void close() {
+            if (rows != null) {
+                rows.close();
+            }
         }
     }
 
@@ -179,10 +216,10 @@ public record DmlPlan(
         private Cursor cursor;
         private long rowCount;
 
-        QueryResult(Frame frame) {
+        QueryResult(Frame frame, Function<Frame, Cursor> opener) {
             this.frame = frame;
             try {
-                this.cursor = root.open(frame);
+                this.cursor = opener.apply(frame);
             } catch (RuntimeException | Error e) {
                 frame.closeSpillFiles();
                 throw e;

@@ -120,6 +120,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return catalog;
     }
 
+    /** Takes over the catalog and the settings as later statements of the transaction have left them. */
+    void reloadSession() {
+        catalog = catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
+        accessControl = null;
+        reloadSettings();
+    }
+
     /** Reads the catalog again after the statement may have changed it. */
     public void reloadCatalog() {
         catalog = catalogStore.load(transaction);

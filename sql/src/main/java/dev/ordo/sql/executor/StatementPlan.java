@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,4 +22,9 @@ public interface StatementPlan {
 
     /** Starts the statement. One that may write has completed on return. */
     StatementResult execute(@Nullable Object[] parameters, Execution execution);
+
+    /** As {@link #execute}, for a query whose functions may write, and run only when their row is fetched. It reads reader. */
+    default StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {
+        throw new IllegalStateException("not a query: " + this);
+    }
 }

@@ -195,7 +195,8 @@ public final class StatementPlanner {
     }
 
     /** As the other overload, for a table whose storage may differ from the catalog's. */
-    public RowInserter openInserter(Table table, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
+    public RowInserter openInserter(
+            Table table, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
         binder.access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
@@ -208,10 +209,9 @@ public final class StatementPlanner {
                             : binder.coercions.assign(
                                     new Scalar.Slot(column.type().withoutModifier(), index, column.name()), column));
         }
-        TableWriter writer =
-                scope != RowInserter.Scope.OWN_TABLE
-                        ? binder.environment.getWriter(table)
-                        : TableCompiler.compileWriter(binder.environment, table, false);
+        TableWriter writer = scope != RowInserter.Scope.OWN_TABLE
+                ? binder.environment.getWriter(table)
+                : TableCompiler.compileWriter(binder.environment, table, false);
         return new CopyInserter(
                 writer,
                 columns,

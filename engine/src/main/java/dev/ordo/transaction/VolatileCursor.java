@@ -1,0 +1,139 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.keyspace.KeyValueCursor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a cursor whose functions may write. Each row is computed when it is fetched. The query reads the tables as they
+ * were at DECLARE, while its volatile functions read and write the current state of the transaction.
+ */
+final class VolatileCursor implements StatementResult {
+    static final String REPLAY_OBSTACLE = "the transaction has a cursor that calls a volatile function";
+
+    private final RecordingTransaction owner;
+    private final int declaredWriteCount;
+    private final StatementResult source;
+    private boolean hasFailed;
+
+    VolatileCursor(
+            SqlEngine sqlEngine,
+            PreparedSql query,
+            @Nullable Object[] parameters,
+            RecordingTransaction owner,
+            OriginContext context) {
+        this.owner = owner;
+        this.declaredWriteCount = owner.getWriteCount();
+        this.source = sqlEngine.openCursor(query, parameters, new DeclaredState(), owner, context);
+    }
+
+    @Override
+    public @Nullable Object @Nullable [] nextRow() {
+        if (hasFailed) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot continue after an error");
+        }
+        int writeCount = owner.getWriteCount();
+        owner.setVisibleWriteCount(Integer.MAX_VALUE);
+        hasFailed = true;
+        try {
+            @Nullable Object[] row = source.nextRow();
+            hasFailed = false;
+            return row;
+        } finally {
+            if (owner.getWriteCount() != writeCount) {
+                owner.endStep(null, REPLAY_OBSTACLE); // Savepoints count steps.
+            }
+        }
+    }
+
+    @Override
+    public long getRowCount() {
+        return source.getRowCount();
+    }
+
+    @Override
+    public String getCommandTag() {
+        return source.getCommandTag();
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+
+    private <T extends @Nullable Object> T readDeclaredState(Supplier<T> read) {
+        owner.setVisibleWriteCount(declaredWriteCount);
+        try {
+            return read.get();
+        } finally {
+            owner.setVisibleWriteCount(Integer.MAX_VALUE);
+        }
+    }
+
+    /** The transaction without the writes since DECLARE. */
+    private final class DeclaredState extends ForwardingTransaction {
+        DeclaredState() {
+            super(owner);
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return VolatileCursor.this.<byte @Nullable []>readDeclaredState(() -> super.get(key));
+        }
+
+        @Override
+        public byte @Nullable [] getUnrecorded(byte[] key) {
+            return VolatileCursor.this.<byte @Nullable []>readDeclaredState(() -> super.getUnrecorded(key));
+        }
+
+        @Override
+        public boolean exists(byte[] key) {
+            return readDeclaredState(() -> super.exists(key));
+        }
+
+        @Override
+        public KeyValueCursor scan(byte[] start, byte[] end, boolean reverse) {
+            return new DeclaredEntries(super.scan(start, end, reverse));
+        }
+
+        @Override
+        public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
+            return new DeclaredEntries(super.scanUnrecorded(start, end, reverse));
+        }
+    }
+
+    private final class DeclaredEntries implements KeyValueCursor {
+        private final KeyValueCursor entries;
+
+        DeclaredEntries(KeyValueCursor entries) {
+            this.entries = entries;
+        }
+
+        @Override
+        public boolean next() {
+            return readDeclaredState(entries::next);
+        }
+
+        @Override
+        public byte[] getKey() {
+            return entries.getKey();
+        }
+
+        @Override
+        public byte[] getValue() {
+            return entries.getValue();
+        }
+
+        @Override
+        public void close() {
+            entries.close();
+        }
+    }
+}
