@@ -27,6 +27,11 @@ public interface Cluster {
     /** Returns whether this site exchanges messages with a majority, even if the order is stalled. */
     boolean hasMajority();
 
+    /** Returns false from this site's start until it keeps pace with the order. */
+    default boolean hasCaughtUp() {
+        return true;
+    }
+
     /** Returns why the rows must not grow, or null if the disks have space. */
     default @Nullable String findDiskShortage() {
         return null;

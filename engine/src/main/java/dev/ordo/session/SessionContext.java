@@ -40,7 +40,7 @@ final class SessionContext implements ClientContext {
 
     private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
     private SettingValues lastReportedValues = SettingValues.DEFAULTS;
-    private boolean wasCurrent;
+    private boolean wasReady;
 
     private volatile @Nullable SqlException cancellation;
     private boolean hasDeadline;
@@ -143,13 +143,13 @@ final class SessionContext implements ClientContext {
         return value;
     }
 
-    /** A site without a lease reports itself as a read-only standby, which multi-host clients skip. */
+    /** A site that is not ready reports itself as a read-only standby, which multi-host clients skip. */
     String getValue(Setting setting) {
         return switch (setting) {
             case SEQNO -> Long.toString(engine.getAppliedSeqno());
             case DATE_STYLE -> "ISO, " + getDateOrder();
-            case IN_HOT_STANDBY -> formatBoolean(!engine.isCurrent());
-            case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isCurrent());
+            case IN_HOT_STANDBY -> formatBoolean(!engine.isReady());
+            case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isReady());
             case IS_SUPERUSER -> {
                 Role role = engine.getCatalog().findRole(getRoleName());
                 yield formatBoolean(role != null && role.isSuperuser());
@@ -206,15 +206,15 @@ final class SessionContext implements ClientContext {
 
     /** Writes ParameterStatus for each reported setting whose value the client does not know yet. */
     void reportChangedSettings() {
-        boolean isCurrent = engine.isCurrent();
-        if (settings.getValues().equals(lastReportedValues) && isCurrent == wasCurrent) {
+        boolean isReady = engine.isReady();
+        if (settings.getValues().equals(lastReportedValues) && isReady == wasReady) {
             return;
         }
         lastReportedValues = settings.getValues();
-        wasCurrent = isCurrent;
+        wasReady = isReady;
         activity.applicationName = lastReportedValues.get(Setting.APPLICATION_NAME);
         for (Setting setting : Setting.REPORTED) {
-            String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isCurrent) : getValue(setting);
+            String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isReady) : getValue(setting);
             if (!value.equals(reportedValues.put(setting, value))) {
                 writer.writeParameterStatus(setting.getDisplayName(), value);
             }

@@ -131,6 +131,11 @@ public final class Engine implements AutoCloseable {
         return site.lease.isCurrent();
     }
 
+    /** Returns whether new clients should choose this site. */
+    public boolean isReady() {
+        return isCurrent() && site.cluster.hasCaughtUp();
+    }
+
     public long getAppliedSeqno() {
         return site.store.getPublishedSeqno();
     }

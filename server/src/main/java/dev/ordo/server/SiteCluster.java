@@ -115,6 +115,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public boolean hasCaughtUp() {
+        return monitor.hasCaughtUp();
+    }
+
+    @Override
     public @Nullable String findDiskShortage() {
         return diskSpace.getShortage();
     }

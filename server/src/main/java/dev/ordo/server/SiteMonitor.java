@@ -106,6 +106,10 @@ final class SiteMonitor implements AutoCloseable {
         }
     }
 
+    boolean hasCaughtUp() {
+        return readiness.isOpen();
+    }
+
     void markDraining() {
         isDraining = true;
     }
