@@ -1,5 +1,7 @@
 package dev.ordo.server;
 
+import dev.ordo.storage.StoreFiles;
+import java.util.concurrent.Executors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteStatus;
@@ -12,7 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /**
- * Initializes the large libraries on threads of their own, while the starting thread opens the store and the log. Two threads
+ * Initializes the large libraries on threads of their own, while the starting thread syncs the site's files. Two threads
  * can deadlock in the class initializers of one library, so the starting thread waits before it uses one. See
  * journal/cold-start.md.
  */
@@ -23,6 +25,7 @@ final class LibraryPreloader {
     LibraryPreloader(SiteConfiguration configuration) {
         threads = Stream.<Callable<?>>of(
                         configuration::loadPeerSecurity,
+Executors.callable(StoreFiles::loadNativeCode),
                         () -> new SqlEngine(SiteObjects.NONE),
                         () -> StatusJson.encode(SiteStatus.createStarting(configuration.getSiteId(), "")))
                 .map(task -> Thread.ofPlatform().name("ordo-preload").daemon().start(new FutureTask<>(task)))

@@ -83,7 +83,6 @@ final class Site implements Node, SiteMonitor.Source {
             Consumer<String> restartRequester,
             Closer closer)
             throws IOException {
-        LibraryPreloader preloader = new LibraryPreloader(configuration);
         long retentionBytes = configuration.get(Setting.LOG_RETENTION);
         SegmentedLog log = SegmentedLog.open(
                 directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
@@ -98,7 +97,6 @@ final class Site implements Node, SiteMonitor.Source {
 
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(watermark::close);
-        preloader.awaitLibraries();
         protocolThread = new ProtocolThread(threads);
         closer.register(protocolThread::close);
         network = new PeerNetwork(configuration, protocolThread);

@@ -58,7 +58,9 @@ public final class SiteServer implements AutoCloseable {
         SiteServer server = new SiteServer(configuration);
         try {
             server.startAdminServer();
+            LibraryPreloader preloader = new LibraryPreloader(configuration);
             server.directory.syncSiteFiles(configuration);
+            preloader.awaitLibraries();
             server.startSite();
         } catch (IOException | RuntimeException exception) {
             server.close();

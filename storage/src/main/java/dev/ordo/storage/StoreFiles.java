@@ -1,5 +1,6 @@
 package dev.ordo.storage;
 
+import com.google.common.reflect.Reflection;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,6 +37,11 @@ public final class StoreFiles {
                 base.release();
             }
         }
+    }
+
+    /** Unpacks and links RocksDB's library now, instead of at the first use of a store. */
+    public static void loadNativeCode() {
+        Reflection.initialize(NativeFunctions.class);
     }
 
     /** Returns whether {@code fileName} names a table file. Those never change, so copies may be hard links. */

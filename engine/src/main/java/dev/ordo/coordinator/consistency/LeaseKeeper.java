@@ -157,6 +157,9 @@ public final class LeaseKeeper {
         }
         if (cluster.hasMajority()) {
             lastMajorityNanos = nowNanos;
+            if (!hasHeldLease) {
+                graceStartNanos = nowNanos; // Refused statements return at once, and take the CPU from the catch-up.
+            }
         }
         boolean wasConnected = isConnected;
         isConnected = hasHeldLease && nowNanos - lastMajorityNanos < timeouts.cutOffDelayNanos();
