@@ -1,5 +1,6 @@
 package dev.ordo.cli;
 
+import java.nio.file.Files;
 import com.google.common.io.Closer;
 import dev.ordo.cli.cluster.Polling;
 import dev.ordo.server.SiteServer;
@@ -34,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class TrainingRun {
     private static final int SITE_COUNT = 3;
+    private static final String PASSWORD_FILE_NAME = "password";
     private static final int CLIENT_COUNT = 24;
     private static final int ROW_COUNT = 20_000;
     private static final int BRANCH_COUNT = 500;
@@ -58,10 +60,20 @@ final class TrainingRun {
             WHERE branch = ? AND id = ? AND (balance < 1000000 OR changed IS NULL)""";
     private static final String INSERT = "INSERT INTO event (id, account, body) VALUES (?, ?, ?)";
 
-    private final String password = PrivateFiles.generatePassword();
-    private final List<SiteConfiguration> sites;
+    private final String password;
+    private final List<SiteConfiguration> sites = new ArrayList<>();
 
+    /** Takes the directory that {@link #createSites} has filled. */
     TrainingRun(Path directory) throws IOException {
+        password = Files.readString(directory.resolve(PASSWORD_FILE_NAME));
+        for (int id = 1; id <= SITE_COUNT; id++) {
+            sites.add(SiteConfiguration.load(directory.resolve("site" + id, SiteConfiguration.FILE_NAME)));
+        }
+    }
+
+    static void createSites(Path directory) throws IOException {
+        String password = PrivateFiles.generatePassword();
+        Files.writeString(directory.resolve(PASSWORD_FILE_NAME), password);
         List<ClusterInitializer.Site> newSites = new ArrayList<>();
         List<Integer> ports = findFreePorts(3 * SITE_COUNT);
         for (int id = 1; id <= SITE_COUNT; id++) {
@@ -69,13 +81,18 @@ final class TrainingRun {
                     id, "site" + id, "127.0.0.1", ports.removeLast(), ports.removeLast(), ports.removeLast());
             newSites.add(new ClusterInitializer.Site(address, directory.resolve(address.name())));
         }
-        sites = ClusterInitializer.initializeCluster(
+        ClusterInitializer.initializeCluster(
                 newSites, directory.resolve("authority"), password, Map.of("memory.budget", "1GB", "cpu.count", "2"));
     }
 
-    /** Takes an empty directory for the sites' files. */
+    /** Takes {@code create} or {@code run}, and a private directory. Only the run has a site's class path. */
     static void main(String[] arguments) throws IOException, SQLException, InterruptedException, ExecutionException {
-        TrainingRun run = new TrainingRun(Path.of(arguments[0]));
+        Path directory = Path.of(arguments[1]);
+        if (arguments[0].equals("create")) {
+            createSites(directory);
+            return;
+        }
+        TrainingRun run = new TrainingRun(directory);
         System.out.printf("The training run committed %d transactions%n", run.runSites(Duration.ofSeconds(12)));
         // This loads the classes of the command line, and ends the process.
         Main.main(new String[] {"--version"});

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TrainingRunTest {
     @Test
     void commitsItsStatements(@TempDir Path directory) throws Exception {
+        TrainingRun.createSites(directory);
         assertThat(new TrainingRun(directory).runSites(Duration.ofMillis(100))).isPositive();
     }
 }
