@@ -26,6 +26,7 @@ final class Follower {
     private record NearRequest(List<MissingPayload> payloads, Peer peer, long deadlineNanos) {}
 
     private final LocalSite site;
+    private final Peers peers;
     private final ReplicatedLog log;
     private final DiskQueue disk;
     private final PayloadPool pool;
@@ -40,11 +41,15 @@ final class Follower {
     /** Missing payloads up to this seqno have been requested. */
     private long requestedSeqno;
 
+    /** The origins whose missing payloads were not requested, because they seemed queued. */
+    private long skippedOriginSet;
+
     /** The payload at which the last {@link #flush} stopped. */
     private @Nullable PayloadId awaitedId;
 
     Follower(LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, PayloadPool pool, Election election) {
         this.site = site;
+        this.peers = peers;
         this.log = log;
         this.disk = disk;
         this.pool = pool;
@@ -64,7 +69,18 @@ final class Follower {
 
     /** Returns whether the log waits for a payload that is probably queued on a congested link. */
     boolean awaitsQueuedPayload() {
-        return awaitedId != null && pool.isQueued(awaitedId);
+        return awaitedId != null && isQueued(awaitedId);
+    }
+
+    /** The stream of a silent origin has probably ended, however late it was. */
+    private boolean isQueued(PayloadId id) {
+        return pool.isQueued(id) && !isSilent(id.originSiteId());
+    }
+
+    private boolean isSilent(int originSiteId) {
+        return originSiteId != site.id
+                && site.getNanosSince(peers.get(originSiteId).heardNanos)
+                        >= 2 * (site.settings.getHeartbeatIntervalNanos() + site.getQueueAllowanceNanos());
     }
 
     /** Buffers an assignment of the current view. */
@@ -110,7 +126,7 @@ final class Follower {
                 };
                 if (body == null) {
                     awaitedId = (PayloadId) item;
-                    return log.getLastView() == bufferedView ? requestMissingPayloads() : Long.MAX_VALUE;
+                    return log.getLastView() == bufferedView ? requestMissingPayloads(awaitedId) : Long.MAX_VALUE;
                 }
                 Entry entry = new Entry(seqno, order.view(), order.stableSeqno(), body);
                 if (log.offer(entry) != ReplicatedLog.OfferResult.ACCEPTED) {
@@ -138,10 +154,14 @@ final class Follower {
     }
 
     /** Requests each overdue payload once. Returns the nanoseconds until the next one may be overdue. */
-    private long requestMissingPayloads() {
+    private long requestMissingPayloads(PayloadId firstId) {
         List<MissingPayload> missingPayloads = new ArrayList<>();
         long delayNanos = Long.MAX_VALUE;
         long lastSeqno = log.getLastSeqno();
+        if (SiteSet.contains(skippedOriginSet, firstId.originSiteId()) && isSilent(firstId.originSiteId())) {
+            skippedOriginSet = SiteSet.EMPTY;
+            requestedSeqno = 0;
+        }
         for (Map.Entry<Long, BufferedOrder> buffered :
                 orders.tailMap(requestedSeqno, false).entrySet()) {
             long remainingNanos = fetcher.getTimeoutNanos()
@@ -152,8 +172,12 @@ final class Follower {
             }
             long seqno = buffered.getKey();
             for (OrderItem item : buffered.getValue().order().items()) {
-                if (seqno > lastSeqno && item instanceof PayloadId id && pool.find(id) == null && !pool.isQueued(id)) {
-                    missingPayloads.add(new MissingPayload(seqno, id));
+                if (seqno > lastSeqno && item instanceof PayloadId id && pool.find(id) == null) {
+                    if (isQueued(id)) {
+                        skippedOriginSet |= SiteSet.of(id.originSiteId());
+                    } else {
+                        missingPayloads.add(new MissingPayload(seqno, id));
+                    }
                 }
                 requestedSeqno = seqno++;
             }
@@ -184,7 +208,7 @@ final class Follower {
             List<MissingPayload> payloads = request.payloads().stream()
                     .filter(missing -> missing.seqno() > log.getLastSeqno()
                             && pool.find(missing.id()) == null
-                            && !pool.isQueued(missing.id()))
+                            && !isQueued(missing.id()))
                     .toList();
             if (!isAlive && !payloads.isEmpty() && election.getSequencerId() != 0) {
                 fetcher.sendRequest(payloads, election.getSequencerId());

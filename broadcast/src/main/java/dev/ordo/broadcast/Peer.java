@@ -203,13 +203,13 @@ final class Peer {
 
     private void recordSilence(long silenceNanos) {
         long heartbeatIntervalNanos = site.settings.getHeartbeatIntervalNanos();
+        // The pauses of a site that starts or catches up predict none of a sequencer.
+        long pauseNanos = getStanding().isEligible() ? silenceNanos - heartbeatIntervalNanos : 0;
         // A silence of several failure timeouts was a failure, which no timeout would have hidden.
-        if (silenceNanos - heartbeatIntervalNanos >= getRecentPauseNanos()
-                && silenceNanos < 2 * site.failureTimeoutNanos) {
-            longestPauseNanos = silenceNanos - heartbeatIntervalNanos;
+        if (pauseNanos >= getRecentPauseNanos() && silenceNanos < 2 * site.failureTimeoutNanos) {
+            longestPauseNanos = pauseNanos;
             longestPauseEndNanos = site.getNowNanos();
-        } else if (silenceNanos - heartbeatIntervalNanos > getRecentPauseNanos() / 2
-                && silenceNanos < site.failureTimeoutNanos) {
+        } else if (pauseNanos > getRecentPauseNanos() / 2 && silenceNanos < site.failureTimeoutNanos) {
             longestPauseEndNanos = site.getNowNanos();
         }
         meanSilenceNanos += (Math.min(silenceNanos, heartbeatIntervalNanos) - meanSilenceNanos) / 16;

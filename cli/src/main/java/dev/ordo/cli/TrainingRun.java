@@ -1,6 +1,5 @@
 package dev.ordo.cli;
 
-import java.nio.file.Files;
 import com.google.common.io.Closer;
 import dev.ordo.cli.cluster.Polling;
 import dev.ordo.server.SiteServer;
@@ -12,6 +11,7 @@ import dev.ordo.server.status.SiteState;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -1,15 +1,15 @@
 package dev.ordo.server;
 
-import dev.ordo.storage.StoreFiles;
-import java.util.concurrent.Executors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.server.status.StatusJson;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.storage.StoreFiles;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
@@ -25,7 +25,7 @@ final class LibraryPreloader {
     LibraryPreloader(SiteConfiguration configuration) {
         threads = Stream.<Callable<?>>of(
                         configuration::loadPeerSecurity,
-Executors.callable(StoreFiles::loadNativeCode),
+                        Executors.callable(StoreFiles::loadNativeCode),
                         () -> new SqlEngine(SiteObjects.NONE),
                         () -> StatusJson.encode(SiteStatus.createStarting(configuration.getSiteId(), "")))
                 .map(task -> Thread.ofPlatform().name("ordo-preload").daemon().start(new FutureTask<>(task)))

@@ -133,6 +133,21 @@ class LatencyScenarioTest {
                 .isLessThan(400);
     }
 
+    @Test
+    void fetchesLastPayloadsOfSlowSiteSoonAfterItFails() {
+        Scenario scenario = startBusyScenario(1);
+        int[] followerIds = scenario.getSiteIdsExcept(1, 4);
+        IntStream.of(followerIds).forEach(siteId -> scenario.network.setDelay(4, siteId, 130 * MILLISECOND));
+        scenario.loop.runFor(SECOND);
+        Runnable fault = () -> {
+            IntStream.of(followerIds).forEach(siteId -> scenario.network.cutChannel(4, siteId, Channel.PAYLOAD));
+            scenario.loop.runFor(10 * MILLISECOND);
+            scenario.cluster.crash(4, 0);
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 2 * SECOND, followerIds))
+                .isLessThan(450);
+    }
+
     private static Scenario startBusyScenario(long seed) {
         Scenario scenario = new Scenario(seed, ClusterOptions.createDefault(9), 2 * MILLISECOND, 20);
         scenario.cluster.startAll();
