@@ -54,6 +54,10 @@ final class Attempt {
     /** The appends that were sent and the reads that were answered, in order. */
     List<Operation> operations = new ArrayList<>();
 
+    /** If not null, the only operation is on the list of that counter. */
+    @Nullable
+    CounterAccess counter;
+
     boolean isUpdate;
     boolean isMarkedStale;
     /** The attempt whose {@code ordo.seqno} was this one's {@code ordo.min_seqno}, or 0. */
@@ -77,7 +81,7 @@ final class Attempt {
 
     @Override
     public String toString() {
-        return "id=%d client=%s site=%d %s %s %s %s start=%s end=%s%s%s%s%s %s"
+        return "id=%d client=%s site=%d %s %s %s %s start=%s end=%s%s%s%s%s %s%s"
                 .formatted(
                         id,
                         client,
@@ -92,6 +96,7 @@ final class Attempt {
                         requestId == null ? "" : " requestId=" + requestId,
                         resolution == null ? "" : " resolution=" + resolution,
                         sqlState == null ? "" : " " + sqlState + " (" + errorMessage + ")",
-                        operations);
+                        operations,
+                        counter == null ? "" : " " + counter);
     }
 }

@@ -2,6 +2,7 @@ package dev.ordo.checker;
 
 import com.google.common.collect.Sets;
 import dev.ordo.checker.Attempt.Outcome;
+import dev.ordo.checker.HistoryDirectory.SiteLists;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -12,6 +13,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Runs all checks on a history, in O(n log n) time. */
 public final class HistoryAnalysis {
@@ -20,22 +23,25 @@ public final class HistoryAnalysis {
     private final FaultFigures figures;
     private final Map<String, Long> answerCounts = new TreeMap<>();
 
-    HistoryAnalysis(
-            List<Attempt> attempts,
-            List<FaultWindow> faults,
-            Map<Integer, Map<Long, long[]>> listsBySite,
-            Duration clockSkew) {
+    HistoryAnalysis(List<Attempt> attempts, List<FaultWindow> faults, List<SiteLists> sites, Duration clockSkew) {
         this.attempts = attempts.stream()
                 .sorted(Comparator.comparingLong(attempt -> attempt.startMicros))
                 .toList();
-        var history = new History(
-                this.attempts, faults, listsBySite.values().iterator().next());
-        listsBySite.forEach((site, lists) -> compareLists(site, lists, history.finalLists()));
+        var history = new History(this.attempts, faults, sites.getFirst().lists());
+        sites.forEach(site -> compareLists(site.site(), site.lists(), history.finalLists()));
         var versions = new VersionOrder(history, violations);
         new OrderChecks(history, versions, clockSkew.toNanos() / 1000, violations).run();
         RequestChecks.run(this.attempts, versions, violations);
+        answerCounts.put(
+                "commit, interactive, after a change of its escrow counter",
+                new CounterChecks(history, violations).run(sites));
         figures = new FaultFigures(faults);
-        new AvailabilityChecks(history, listsBySite.keySet(), figures, violations).run();
+        new AvailabilityChecks(
+                        history,
+                        sites.stream().map(SiteLists::site).collect(Collectors.toCollection(TreeSet::new)),
+                        figures,
+                        violations)
+                .run();
         for (int index = 0; index < this.attempts.size(); index++) {
             answerCounts.merge(describeAnswer(this.attempts.get(index), versions.isApplied(index)), 1L, Long::sum);
         }

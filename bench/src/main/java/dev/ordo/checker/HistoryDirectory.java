@@ -1,5 +1,7 @@
 package dev.ordo.checker;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -13,7 +15,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -25,8 +26,11 @@ public final class HistoryDirectory {
     private static final String FAULTS_FILE = "faults-v1.jsonl";
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    /** The final lists of one site. */
-    record SiteLists(int site, Map<Long, long[]> lists) {}
+    /** The final lists and counters of one site. */
+    record SiteLists(
+            int site,
+            Map<Long, long[]> lists,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> counters) {}
 
     /** A recorder's file. Thread-safe. */
     static final class AttemptWriter implements Closeable {
@@ -104,12 +108,8 @@ public final class HistoryDirectory {
         return Files.exists(file) ? readLines(file, FaultWindow.class) : List.of();
     }
 
-    Map<Integer, Map<Long, long[]>> readFinalLists() throws IOException {
-        var listsBySite = new TreeMap<Integer, Map<Long, long[]>>();
-        for (SiteLists site : readLines(directory.resolve(FINAL_LISTS_FILE), SiteLists.class)) {
-            listsBySite.put(site.site(), site.lists());
-        }
-        return listsBySite;
+    List<SiteLists> readFinalLists() throws IOException {
+        return readLines(directory.resolve(FINAL_LISTS_FILE), SiteLists.class);
     }
 
     private List<Path> findAttemptFiles() throws IOException {

@@ -17,13 +17,14 @@ public final class ListTable {
     /** The number of consecutive keys that a predicate read covers. */
     static final int BUCKET_SIZE = 4;
 
-    private static final String APPLICATION_NAME = "history-table";
+    static final String APPLICATION_NAME = "history-table";
+    static final String STRICT_MODE_SQL = "SET ordo.read_mode = 'strict'";
     private static final int PAGE_ROW_COUNT = 2000;
     private static final Splitter ELEMENT_SPLITTER = Splitter.on(' ').omitEmptyStrings();
 
     private ListTable() {}
 
-    /** Starts a new history: replaces the table with an empty one, and deletes the files of the last history. */
+    /** Starts a new history: replaces both tables with empty ones, and deletes the files of the last history. */
     public static void create(Endpoint endpoint, HistoryDirectory directory) throws SQLException, IOException {
         try (var connection = endpoint.connect(APPLICATION_NAME);
                 var statement = connection.createStatement()) {
@@ -31,17 +32,19 @@ public final class ListTable {
             statement.execute(
                     "CREATE TABLE history_lists (id bigint PRIMARY KEY, bucket bigint NOT NULL, elements text NOT NULL)");
             statement.execute("CREATE INDEX history_lists_bucket ON history_lists (bucket)");
+            CounterTable.create(statement);
         }
         directory.deleteFiles();
     }
 
-    /** Saves each site's lists in {@code directory}. No recorder may be active. */
+    /** Saves each site's lists and counters in {@code directory}. No recorder may be active. */
     public static void saveFinalLists(List<Endpoint> endpoints, List<Integer> siteIds, HistoryDirectory directory)
             throws SQLException, IOException, InterruptedException {
         var tasks = new ArrayList<Callable<SiteLists>>();
         for (Endpoint endpoint : endpoints) {
             int site = siteIds.get(tasks.size());
-            tasks.add(() -> new SiteLists(site, readLists(endpoint, "SET ordo.read_mode = 'strict'")));
+            tasks.add(() ->
+                    new SiteLists(site, readLists(endpoint, STRICT_MODE_SQL), CounterTable.readFinalValues(endpoint)));
         }
         directory.writeFinalLists(Parallel.callAll(tasks.size(), tasks));
     }

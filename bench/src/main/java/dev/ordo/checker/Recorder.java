@@ -74,6 +74,9 @@ public final class Recorder implements AutoCloseable {
                                 ? new PollingWorker(recording, session, POLLING_MODES.get(index), lastCommittedKey)
                                 : new SiteWorker(recording, session, lastCommittedKey));
             }
+            var checkoutSession = new RecordingSession(recording, endpoint, site, client);
+            connectTasks.add(checkoutSession::open);
+            workers.add(new CheckoutWorker(recording, checkoutSession));
         }
         for (int index = 0; index < settings.roamingClientCount(); index++) {
             workers.add(new RoamingWorker(recording, settings.endpoints(), settings.siteIds()));

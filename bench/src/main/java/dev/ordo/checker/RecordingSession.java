@@ -12,6 +12,7 @@ import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +52,37 @@ final class RecordingSession implements AutoCloseable {
         return record(attempt, () -> {
             measureWait(attempt, () -> applySettings(attempt, requiredSeqno));
             if (attempt.style == Style.INTERACTIVE) {
-                executeInteractively(attempt, steps);
+                executeInteractively(attempt, steps, () -> {});
             } else {
                 isCommitSent = true;
                 String sql = steps.stream().map(step -> step.kind().sql).collect(Collectors.joining("; "));
                 executeSteps(attempt, attempt.style == Style.PIPELINED ? "BEGIN; " + sql + "; COMMIT" : sql, steps);
             }
         });
+    }
+
+    /** Runs {@code step}, reads the counter with its key, and adds {@code difference}, or subtracts it at a bound. */
+    void executeWithCounter(Attempt attempt, Step step, long difference) {
+        attempt.isUpdate = step.isAppend();
+        record(
+                attempt,
+                () -> executeInteractively(
+                        attempt, List.of(step), () -> accessCounter(attempt, step.key(), difference)));
+    }
+
+    private void accessCounter(Attempt attempt, long key, long difference) throws SQLException {
+        if (attempt.isUpdate) {
+            measureWait(attempt, () -> CounterTable.insertIfAbsent(open(), key));
+        }
+        measureWait(attempt, () -> {
+            long value = CounterTable.readValue(open(), key);
+            boolean isInBounds = value + difference >= 0 && value + difference <= CounterTable.getCapacity(key);
+            attempt.counter = new CounterAccess(key, value, isInBounds ? difference : -difference);
+        });
+        if (attempt.isUpdate) {
+            CounterAccess access = Objects.requireNonNull(attempt.counter);
+            measureWait(attempt, () -> CounterTable.writeValue(open(), key, access.value() + access.difference()));
+        }
     }
 
     /** Calls {@code ordo_resolve_request}, and returns whether it answered. */
@@ -182,11 +207,12 @@ final class RecordingSession implements AutoCloseable {
         }
     }
 
-    private void executeInteractively(Attempt attempt, List<Step> steps) throws SQLException {
+    private void executeInteractively(Attempt attempt, List<Step> steps, Call beforeCommit) throws SQLException {
         open().setAutoCommit(false);
         for (Step step : steps) {
             executeSteps(attempt, step.kind().sql, List.of(step));
         }
+        beforeCommit.run();
         isCommitSent = true;
         measureWait(attempt, open()::commit);
         open().setAutoCommit(true);

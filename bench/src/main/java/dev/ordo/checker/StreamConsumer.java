@@ -69,7 +69,7 @@ public final class StreamConsumer implements AutoCloseable {
     public List<String> checkFinalLists(HistoryDirectory directory, PrintStream output)
             throws IOException, InterruptedException {
         Map<Long, long[]> expected =
-                directory.readFinalLists().values().iterator().next();
+                directory.readFinalLists().getFirst().lists();
         long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
         while (!hasLists(expected) && violations.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(100);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +30,28 @@ class HistoryAnalysisTest {
     private final List<Attempt> attempts = new ArrayList<>();
     private final List<FaultWindow> faults = new ArrayList<>();
     private final TreeMap<Long, long[]> lists = new TreeMap<>();
+    private final Map<Long, Long> counters = new TreeMap<>();
+
+    @Test
+    void findsLostDifferenceOversellingAndWrongCounterReads() {
+        addAttempt(0, append(Y, 1)).counter = new CounterAccess(Y, 0, 12);
+        Attempt second = addAttempt(0, append(Y, 2));
+        second.counter = new CounterAccess(Y, 0, 8);
+        Attempt audit = addAttempt(0, read(Y, 1));
+        audit.counter = new CounterAccess(Y, 12, 0);
+        setList(Y, 1, 2);
+        counters.put(Y, 8L);
+        assertFailures(Check.ESCROW_SUM);
+        counters.put(Y, 20L);
+        assertFailures();
+        second.counter = new CounterAccess(Y, 20, 8);
+        assertFailures(Check.ESCROW_READ);
+        second.counter = new CounterAccess(Y, 0, 9);
+        counters.put(Y, 21L);
+        assertFailures(Check.ESCROW_BOUND);
+        audit.counter = new CounterAccess(Y, 0, 0);
+        assertFailures(Check.ESCROW_BOUND, Check.ESCROW_READ);
+    }
 
     @Test
     void findsLostAbortedAndPartialCommits() {
@@ -57,8 +80,8 @@ class HistoryAnalysisTest {
     void findsDivergedSite() {
         addAttempt(0, append(X, 1));
         setList(X, 1);
-        var listsBySite = new TreeMap<Integer, Map<Long, long[]>>(Map.of(1, lists, 2, Map.of()));
-        assertThat(new HistoryAnalysis(attempts, faults, listsBySite, Duration.ZERO).getFailedChecks())
+        var sites = List.of(new SiteLists(1, lists, counters), new SiteLists(2, Map.of(), counters));
+        assertThat(new HistoryAnalysis(attempts, faults, sites, Duration.ZERO).getFailedChecks())
                 .containsExactly(Check.DIVERGED_SITE);
     }
 
@@ -291,7 +314,7 @@ class HistoryAnalysisTest {
             }
         }
         directory.appendFault(new FaultWindow("kill", Effect.UNAVAILABLE, Set.of(3), 0, 1));
-        directory.writeFinalLists(List.of(new SiteLists(1, lists)));
+        directory.writeFinalLists(List.of(new SiteLists(1, lists, counters)));
         assertThat(HistoryAnalysis.analyze(directory, Duration.ZERO).getFailedChecks())
                 .containsExactly(Check.STRICT_READ);
 
@@ -346,7 +369,14 @@ class HistoryAnalysisTest {
     }
 
     private Set<Check> analyze(Duration clockSkew) {
-        return new HistoryAnalysis(attempts, faults, Map.of(1, lists, 2, lists, 3, lists), clockSkew).getFailedChecks();
+        return new HistoryAnalysis(
+                        attempts,
+                        faults,
+                        Stream.of(1, 2, 3)
+                                .map(site -> new SiteLists(site, lists, counters))
+                                .toList(),
+                        clockSkew)
+                .getFailedChecks();
     }
 
     private void assertFailures(Check... expected) {

@@ -2,6 +2,7 @@ package dev.ordo.cli.faults;
 
 import dev.ordo.bench.ResultChecker;
 import dev.ordo.bench.RunResult;
+import dev.ordo.checker.CounterTable;
 import dev.ordo.checker.HistoryAnalysis;
 import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
@@ -72,6 +73,7 @@ public final class FaultTestRun {
             throws IOException, SQLException, InterruptedException {
         output.println("loading the data and warming up");
         ListTable.create(cluster.getEndpoint(List.of(1)), history);
+        CounterTable.declareEscrow(cluster.getEndpoint(List.of(1)));
         FillerWriter.createTable(cluster);
         if (consumerCount > 0) {
             StreamConsumer.createPublication(cluster.getEndpoint(List.of(1)));

@@ -1,5 +1,6 @@
 package dev.ordo.cli.history;
 
+import dev.ordo.checker.CounterTable;
 import dev.ordo.checker.HistoryAnalysis;
 import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
@@ -20,8 +21,18 @@ import picocli.CommandLine.Option;
         subcommands = BurstCommand.class)
 public final class HistoryCommand {
     @Command(name = "init", description = "Replaces the table history_lists, and deletes the last history's files.")
-    void initializeHistory(@Mixin TargetOptions target) throws IOException, SQLException {
-        ListTable.create(target.getEndpoints(false).getFirst(), new HistoryDirectory(target.getResultDirectory()));
+    void initializeHistory(
+            @Mixin TargetOptions target,
+            @Option(
+                            names = "--no-escrow",
+                            description = "Declares no escrow column: for PostgreSQL, and before cluster version 3.")
+                    boolean omitsEscrow)
+            throws IOException, SQLException {
+        var endpoint = target.getEndpoints(false).getFirst();
+        ListTable.create(endpoint, new HistoryDirectory(target.getResultDirectory()));
+        if (!omitsEscrow) {
+            CounterTable.declareEscrow(endpoint);
+        }
     }
 
     @Command(name = "record", description = "Runs the list-append workload, and records it.", showDefaultValues = true)
