@@ -68,8 +68,7 @@ public final class StreamConsumer implements AutoCloseable {
     /** Waits until the consumer has the final lists of directory, stops it, and returns its violations. */
     public List<String> checkFinalLists(HistoryDirectory directory, PrintStream output)
             throws IOException, InterruptedException {
-        Map<Long, long[]> expected =
-                directory.readFinalLists().getFirst().lists();
+        Map<Long, long[]> expected = directory.readFinalLists().getFirst().lists();
         long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
         while (!hasLists(expected) && violations.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(100);

@@ -51,8 +51,9 @@ final class UtilityPlans {
                 execution.denyReplay("DDL");
             }
             execution.checkWriteAllowed("DDL");
-            if (!(statement instanceof DdlStatement.AdvanceSchemaChange)) {
-                execution.reportCatalogRead(); // With IF EXISTS, it may change nothing.
+            if (!(statement instanceof DdlStatement.AdvanceSchemaChange
+                    || statement instanceof DdlStatement.Truncate)) {
+                execution.reportCatalogRead(); // With IF EXISTS, it may change nothing and read no row.
             }
             String tag = DdlExecutor.execute(
                     statement,
