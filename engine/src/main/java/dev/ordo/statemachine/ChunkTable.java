@@ -7,46 +7,89 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The delivered chunks of large transactions that have not committed yet, by origin, group and index. */
 final class ChunkTable {
-    private ChunkTable() {}
+    private static final long MAX_STAGED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-    static void store(StoreWriter writer, int siteId, Message.Chunk chunk) {
+    private final StoreWriter writer;
+
+    /** Copies of stored chunks, by the key of their first. They affect only speed, and differ between sites. */
+    private final NavigableMap<byte[], StagedChunks> stagedGroups = new TreeMap<>(Arrays::compareUnsigned);
+
+    ChunkTable(StoreWriter writer) {
+        this.writer = writer;
+    }
+
+    void store(int siteId, Message.Chunk chunk) {
         writer.put(getKey(siteId, chunk.groupId(), chunk.index()), chunk.step());
+        byte[] firstKey = getKey(siteId, chunk.groupId(), 0);
+        StagedChunks staged = stagedGroups.computeIfAbsent(firstKey, _ -> new StagedChunks(writer));
+        if (chunk.index() == staged.steps.size()
+                && stagedGroups.values().stream()
+                                .mapToLong(StagedChunks::getHeapBytes)
+                                .sum()
+                        < MAX_STAGED_HEAP_BYTES) {
+            staged.addChunk(chunk);
+        } else {
+            stagedGroups.remove(firstKey);
+        }
+    }
+
+    /** Returns the chunks of commit, if exactly those are staged. */
+    @Nullable
+    StagedChunks findStaged(int siteId, Message.Commit commit) {
+        StagedChunks staged = stagedGroups.get(getKey(siteId, commit.chunkGroupId(), 0));
+        return staged != null && staged.steps.size() == commit.chunkCount() ? staged : null;
     }
 
     /** Returns how many of the chunks of commit are stored. */
-    static int countChunks(StoreWriter writer, int siteId, Message.Commit commit) {
-        return listKeys(
-                        writer,
-                        getKey(siteId, commit.chunkGroupId(), 0),
-                        getKey(siteId, commit.chunkGroupId(), commit.chunkCount()))
-                .size();
+    int countChunks(int siteId, Message.Commit commit) {
+        return findStaged(siteId, commit) != null
+                ? commit.chunkCount()
+                : listKeys(
+                                getKey(siteId, commit.chunkGroupId(), 0),
+                                getKey(siteId, commit.chunkGroupId(), commit.chunkCount()))
+                        .size();
     }
 
     /** Reads one chunk. A transaction may be too large for the heap to hold both all chunks and their writes. */
-    static Step readChunk(StoreWriter writer, int siteId, Message.Commit commit, int index) {
+    Step readChunk(int siteId, Message.Commit commit, int index) {
+        StagedChunks staged = findStaged(siteId, commit);
+        if (staged != null) {
+            return staged.steps.get(index);
+        }
         VersionedValue row = writer.get(getKey(siteId, commit.chunkGroupId(), index), ReadMode.BLOCKING);
         return Step.decode(new ByteReader(Objects.requireNonNull(row).value()));
     }
 
-    static void discardGroup(StoreWriter writer, int siteId, long groupId) {
-        deleteRows(writer, getKey(siteId, groupId, 0), getKey(siteId, groupId, Integer.MAX_VALUE));
+    void discardGroup(int siteId, long groupId) {
+        StagedChunks staged = stagedGroups.remove(getKey(siteId, groupId, 0));
+        int stagedCount = staged == null ? 0 : staged.steps.size();
+        for (int index = 0; index < stagedCount; index++) {
+            writer.delete(getKey(siteId, groupId, index));
+        }
+        deleteRows(getKey(siteId, groupId, stagedCount), getKey(siteId, groupId, Integer.MAX_VALUE));
     }
 
     /** Deletes all chunks of a site that has restarted or left. */
-    static void discardSite(StoreWriter writer, int siteId) {
-        deleteRows(writer, beginKey(siteId).toByteArray(), beginKey(siteId + 1).toByteArray());
+    void discardSite(int siteId) {
+        byte[] start = beginKey(siteId).toByteArray();
+        stagedGroups.keySet().removeIf(key -> Arrays.mismatch(key, start) == start.length);
+        deleteRows(start, beginKey(siteId + 1).toByteArray());
     }
 
-    private static void deleteRows(StoreWriter writer, byte[] start, byte[] end) {
-        listKeys(writer, start, end).forEach(writer::delete);
+    private void deleteRows(byte[] start, byte[] end) {
+        listKeys(start, end).forEach(writer::delete);
     }
 
-    private static List<byte[]> listKeys(StoreWriter writer, byte[] start, byte[] end) {
+    private List<byte[]> listKeys(byte[] start, byte[] end) {
         List<byte[]> keys = new ArrayList<>();
         try (Cursor rows = writer.scan(start, end, false, ReadMode.BLOCKING)) {
             while (rows.next()) {

@@ -38,6 +38,7 @@ public final class StateMachine {
     private final StatementDictionary dictionary;
     private final Replayer replayer;
     private final AdvisoryLockTable locks;
+    private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
     private final TransactionProcessor transactions;
@@ -58,11 +59,12 @@ public final class StateMachine {
         this.dictionary = new StatementDictionary(writer);
         this.replayer = new Replayer(sqlEngine, dictionary, record::getClusterVersion);
         this.locks = new AdvisoryLockTable(writer);
+        this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
         this.changes = new ChangeCapture(writer, record, catalogStore);
         this.prefetcher = new Prefetcher(store, changes);
-        this.transactions =
-                new TransactionProcessor(writer, record, locks, watches, changes, sqlEngine, replayer, isOracleEnabled);
+        this.transactions = new TransactionProcessor(
+                writer, record, locks, chunks, watches, changes, sqlEngine, replayer, isOracleEnabled);
         this.isReplayEnabled = record.isReplayEnabled;
         this.clusterVersion = record.getClusterVersion();
         this.requestGeneration = record.requestGeneration;
@@ -210,7 +212,7 @@ public final class StateMachine {
     }
 
     private void forgetSessions(int lostSiteId) {
-        ChunkTable.discardSite(writer, lostSiteId);
+        chunks.discardSite(lostSiteId);
         locks.releaseSites(getOrderState().getSeqno(), siteId -> siteId == lostSiteId);
     }
 
@@ -260,8 +262,8 @@ public final class StateMachine {
             }
             case Message.WatchTable watch -> watches.watchTable(watch.storageId(), record.getOrderedTimeMillis());
             case Message.Attach attach -> AttachmentTable.attach(writer, originSiteId, attach);
-            case Message.Chunk chunk -> ChunkTable.store(writer, originSiteId, chunk);
-            case Message.DiscardChunks discard -> ChunkTable.discardGroup(writer, originSiteId, discard.groupId());
+            case Message.Chunk chunk -> chunks.store(originSiteId, chunk);
+            case Message.DiscardChunks discard -> chunks.discardGroup(originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.FinalizeUpgrade upgrade -> {
                 return new Outcome.Answer(record.finalizeUpgrade(

@@ -18,6 +18,7 @@ final class TransactionProcessor {
     private final StoreWriter writer;
     private final ClusterRecord record;
     private final AdvisoryLockTable locks;
+    private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
     private final SqlEngine sqlEngine;
@@ -33,6 +34,7 @@ final class TransactionProcessor {
             StoreWriter writer,
             ClusterRecord record,
             AdvisoryLockTable locks,
+            ChunkTable chunks,
             TableWatches watches,
             ChangeCapture changes,
             SqlEngine sqlEngine,
@@ -41,6 +43,7 @@ final class TransactionProcessor {
         this.writer = writer;
         this.record = record;
         this.locks = locks;
+        this.chunks = chunks;
         this.watches = watches;
         this.changes = changes;
         this.sqlEngine = sqlEngine;
@@ -77,7 +80,7 @@ final class TransactionProcessor {
             outcome = processSteps(commit);
         }
         if (commit.chunkCount() > 0) {
-            ChunkTable.discardGroup(writer, originSiteId, commit.chunkGroupId());
+            chunks.discardGroup(originSiteId, commit.chunkGroupId());
         }
         boolean isCommitted = outcome.isCommitted();
         if (isCommitted) {
@@ -106,8 +109,7 @@ final class TransactionProcessor {
                 return conflict;
             }
         }
-        if (commit.indexBuilds().isEmpty()
-                || ChunkTable.countChunks(writer, originSiteId, commit) < commit.chunkCount()) {
+        if (commit.indexBuilds().isEmpty() || chunks.countChunks(originSiteId, commit) < commit.chunkCount()) {
             return null;
         }
         indexCatchUp = new IndexCatchUp(sqlEngine, writer, context);
@@ -129,7 +131,7 @@ final class TransactionProcessor {
         return Stream.concat(
                 commit.steps().stream(),
                 IntStream.range(0, commit.chunkCount())
-                        .mapToObj(index -> ChunkTable.readChunk(writer, originSiteId, commit, index)));
+                        .mapToObj(index -> chunks.readChunk(originSiteId, commit, index)));
     }
 
     private Outcome processSteps(Message.Commit commit) {
@@ -179,22 +181,39 @@ final class TransactionProcessor {
     }
 
     private Outcome processChunks(int originSiteId, Message.Commit commit) {
-        int chunkCount = ChunkTable.countChunks(writer, originSiteId, commit);
+        int chunkCount = chunks.countChunks(originSiteId, commit);
         if (chunkCount < commit.chunkCount()) {
             return new Outcome.Failed(new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "transaction aborted: only %d of its %d chunks were delivered; retry"
                             .formatted(chunkCount, commit.chunkCount())));
         }
+        StagedChunks staged = chunks.findStaged(originSiteId, commit);
+        // An index build drops some writes, and the change capture reads the row before each write.
+        if (staged != null && staged.hasStagedAllWrites() && indexCatchUp == null && changes.getTables() == null) {
+            return processStagedChunks(staged, commit.snapshotSeqno());
+        }
         // All reads precede the first write, so nothing is applied before the last read has been certified.
         for (int index = 0; index < chunkCount; index++) {
-            Step step = ChunkTable.readChunk(writer, originSiteId, commit, index);
+            Step step = chunks.readChunk(originSiteId, commit, index);
             Read changedRead = certifier.findChangedSortedRead(step.reads(), commit.snapshotSeqno());
             if (changedRead != null) {
                 return createUnreplayableConflict(changedRead);
             }
             applyWrites(step.writes(), List.of());
         }
+        return Outcome.Applied.INSTANCE;
+    }
+
+    private Outcome processStagedChunks(StagedChunks staged, long snapshotSeqno) {
+        for (Step step : staged.steps) {
+            Read changedRead = certifier.findChangedSortedRead(step.reads(), snapshotSeqno);
+            if (changedRead != null) {
+                return createUnreplayableConflict(changedRead);
+            }
+        }
+        staged.steps.forEach(step -> watches.recordWrites(step.writes()));
+        staged.writes.applyWrites();
         return Outcome.Applied.INSTANCE;
     }
 

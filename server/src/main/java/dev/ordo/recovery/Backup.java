@@ -9,6 +9,7 @@ import dev.ordo.server.config.PrivateFiles;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
+import dev.ordo.storage.ThreadPriority;
 import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -163,7 +164,8 @@ public final class Backup {
     }
 
     private void verifyFiles(int threadCount) throws IOException {
-        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+        try (ExecutorService executor =
+                Executors.newFixedThreadPool(threadCount, ThreadPriority.createBackgroundFactory("ordo-backup"))) {
             List<Future<CheckpointFile>> checks = manifest.files().stream()
                     .map(file -> executor.submit(() -> {
                         file.verifyCopy(getPath(file));

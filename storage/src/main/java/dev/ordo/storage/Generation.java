@@ -4,6 +4,7 @@ import java.lang.invoke.ConstantBootstraps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +27,18 @@ final class Generation {
             @Nullable Version older) {}
 
     /** A key and its versions. */
-    static final class Node {
+    static sealed class Node {
         final byte[] key;
         final long hash;
         /** The first 16 bytes of the key, which decide most comparisons without loading it. */
         final long firstWord;
 
         final long secondWord;
-        private Version newest;
+        @SuppressWarnings("UnusedVariable") // Read through NEWEST.
+        private @Nullable Version newest;
         private @Nullable Node next;
 
-        private Node(byte[] key, long hash, Version version) {
+        private Node(byte[] key, long hash, @Nullable Version version) {
             this.key = key;
             this.hash = hash;
             this.firstWord = Keys.readWord(key, 0);
@@ -45,7 +47,8 @@ final class Generation {
         }
 
         Version getNewest() {
-            return (Version) NEWEST.getAcquire(this);
+            Version version = (Version) NEWEST.getAcquire(this);
+            return version != null ? version : ((StagedNode) this).createVersion();
         }
 
         @Nullable
@@ -75,8 +78,26 @@ final class Generation {
         }
     }
 
-    /** This generation holds the entries after this seqno. */
-    final long previousSeqno;
+    /** A node whose first version gets its seqno later, together with all others of its generation. */
+    private final class StagedNode extends Node {
+        private byte @Nullable [] value;
+
+        StagedNode(byte[] key, long hash) {
+            super(key, hash, null);
+        }
+
+        Version createVersion() {
+            return new Version(stagedSeqno, value == null ? null : new VersionedValue(value, stagedSeqno), null);
+        }
+    }
+
+    private static final AtomicLong NEXT_ID = new AtomicLong();
+
+    final long id = NEXT_ID.getAndIncrement();
+    /** This generation holds the entries after this seqno. It does not change once readers have the generation. */
+    long previousSeqno;
+
+    private long stagedSeqno;
 
     private final Node head = new Node(new byte[0], 0, new Version(0, null, null));
     private final NodeIndex nodeIndex = new NodeIndex(head);
@@ -125,10 +146,36 @@ final class Generation {
         sizeBytes += VERSION_OVERHEAD_BYTES + (row == null ? 0 : row.value().length);
         Node node = findNode(key, hash);
         if (node == null) {
-            insertNode(key, hash, new Version(seqno, row, null));
+            insertNode(new Node(key, hash, new Version(seqno, row, null)));
         } else {
             addVersion(node, seqno, row);
         }
+    }
+
+    /** Adds a write, where a null value deletes, to a generation that has only staged writes and no readers. */
+    void stageWrite(byte[] key, byte @Nullable [] value) {
+        sizeBytes += VERSION_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+        long hash = Keys.computeHash(key);
+        StagedNode node = (StagedNode) findNode(key, hash);
+        if (node == null) {
+            node = new StagedNode(key, hash);
+            insertNode(node);
+        }
+        node.value = value;
+    }
+
+    /** Gives the staged writes {@code seqno}, and adds the rest of {@code active}, so that this generation can replace it. */
+    void takeOver(Generation active, long seqno) {
+        stagedSeqno = seqno;
+        previousSeqno = active.previousSeqno;
+        rangeDeletions = active.rangeDeletions;
+        long totalBytes = sizeBytes + active.sizeBytes;
+        for (Node node : active.getSealedNodes()) {
+            if (findNode(node.key, node.hash) == null) {
+                insertNode(new Node(node.key, node.hash, node.getNewest()));
+            }
+        }
+        sizeBytes = totalBytes;
     }
 
     void deleteRange(RangeDeletion deletion) {
@@ -159,7 +206,7 @@ final class Generation {
         return table.find(key, hash);
     }
 
-    /** Returns the nodes of the sealed generation, in key order. */
+    /** Returns the nodes in key order. The generation gets no further writes. */
     Iterable<Node> getSealedNodes() {
         return nodeIndex.getNodes();
     }
@@ -203,14 +250,13 @@ final class Generation {
     }
 
     private static void addVersion(Node node, long seqno, @Nullable VersionedValue row) {
-        Version newest = node.newest;
+        Version newest = node.getNewest();
         NEWEST.setRelease(node, new Version(seqno, row, newest.seqno() == seqno ? newest.older() : newest));
     }
 
-    private void insertNode(byte[] key, long hash, Version version) {
-        Node node = new Node(key, hash, version);
+    private void insertNode(Node node) {
         nodeIndex.insert(node);
-        sizeBytes += NODE_OVERHEAD_BYTES + key.length;
+        sizeBytes += NODE_OVERHEAD_BYTES + node.key.length;
         if (++nodeCount * 2 <= table.getSlotCount()) {
             table.add(node);
             return;

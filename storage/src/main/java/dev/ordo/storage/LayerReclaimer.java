@@ -26,7 +26,7 @@ final class LayerReclaimer {
 
     private final long maxPinnedBytes;
     private final Path spillDirectory;
-    private final Map<Long, SpilledGeneration> spilledByPreviousSeqno = new HashMap<>();
+    private final Map<Long, SpilledGeneration> spilledById = new HashMap<>();
     private final Queue<Layers> newlyRetired = new ConcurrentLinkedQueue<>();
     /** Oldest first. */
     private final List<Layers> retired = new ArrayList<>();
@@ -79,10 +79,10 @@ final class LayerReclaimer {
     }
 
     private void closeUnusedSpills() {
-        Set<SpilledGeneration> unused = new HashSet<>(spilledByPreviousSeqno.values());
+        Set<SpilledGeneration> unused = new HashSet<>(spilledById.values());
         retired.forEach(layers -> layers.getSpilledGenerations().forEach(unused::remove));
         unused.forEach(SpilledGeneration::close);
-        spilledByPreviousSeqno.values().removeAll(unused);
+        spilledById.values().removeAll(unused);
     }
 
     /** Frees the heap that {@code layers} pin, unless the current layers share it. */
@@ -93,13 +93,13 @@ final class LayerReclaimer {
         }
         List<SpilledGeneration> copies = new ArrayList<>();
         for (Generation generation : generations) {
-            SpilledGeneration copy = spilledByPreviousSeqno.get(generation.previousSeqno);
+            SpilledGeneration copy = spilledById.get(generation.id);
             copy = copy == null ? trySpill(generation) : copy;
             if (copy == null) {
                 layers.expire();
                 return;
             }
-            spilledByPreviousSeqno.put(generation.previousSeqno, copy);
+            spilledById.put(generation.id, copy);
             copies.add(copy);
         }
         layers.spill(copies);
@@ -107,7 +107,7 @@ final class LayerReclaimer {
 
     private @Nullable SpilledGeneration trySpill(Generation generation) {
         long spilledBytes = generation.getSizeBytes()
-                + spilledByPreviousSeqno.values().stream()
+                + spilledById.values().stream()
                         .mapToLong(spilled -> spilled.sizeBytes)
                         .sum();
         if (!generation.getRangeDeletions().isEmpty()

@@ -3,6 +3,7 @@ package dev.ordo.storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -170,6 +171,22 @@ public final class MemoryStore implements Store {
                 throw new AssertionError("write without beginEntry: publishedSeqno=" + publishedSeqno);
             }
             rows.put(key, new Version(entrySeqno, value, rows.get(key)));
+        }
+
+        @Override
+        public StagedWrites createStagedWrites() {
+            List<Runnable> writes = new ArrayList<>();
+            return new StagedWrites() {
+                @Override
+                public void addWrite(byte[] key, byte @Nullable [] value) {
+                    writes.add(value == null ? () -> delete(key) : () -> put(key, value));
+                }
+
+                @Override
+                public void applyWrites() {
+                    writes.forEach(Runnable::run);
+                }
+            };
         }
 
         @Override

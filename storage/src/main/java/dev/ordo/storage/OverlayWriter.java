@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes into the newest generation and publishes snapshots. Only {@link #publish()} changes the layers: it seals a
+ * Writes into the newest generation and publishes snapshots. {@link #publish()} changes the layers: it seals a
  * generation that is old or large enough, and drops those that RocksDB has taken over.
  */
 final class OverlayWriter implements StoreWriter {
@@ -100,6 +100,30 @@ final class OverlayWriter implements StoreWriter {
         }
     }
 
+    @Override
+    public StagedWrites createStagedWrites() {
+        Generation staged = new Generation(0, 0);
+        return new StagedWrites() {
+            @Override
+            public void addWrite(byte[] key, byte @Nullable [] value) {
+                staged.stageWrite(key, value);
+            }
+
+            /** Published snapshots keep the replaced generation, which no longer changes. */
+            @Override
+            public void applyWrites() {
+                checkEntryOpen();
+                staged.takeOver(active, entrySeqno);
+                active = staged;
+                history.removeFirst();
+                history.addFirst(staged);
+                Generation[] generations = layers.getPinnedGenerations().clone();
+                generations[0] = staged;
+                layers = new Layers(generations, layers.base);
+            }
+        };
+    }
+
     private void checkEntryOpen() {
         if (!entryOpen) {
             throw new AssertionError("write without beginEntry: publishedSeqno=" + entrySeqno);
@@ -124,9 +148,10 @@ final class OverlayWriter implements StoreWriter {
         if (sealing || base.seqno != previous.base.seqno) {
             layers = new Layers(selectGenerations(previous, sealing, base), base);
         }
+        Layers replaced = published.layers();
         published = new LayeredSnapshot(layers, entrySeqno);
-        if (previous.base.seqno != base.seqno || sealing) {
-            reclaimer.retire(previous, base.seqno);
+        if (!replaced.equals(layers)) {
+            reclaimer.retire(replaced, base.seqno);
         }
         while (writeBehind.getSealedBytes() > 2 * options.overlayBytes() && writeBehind.isWriting()) {
             writeBehind.checkHealthy();
@@ -201,6 +226,6 @@ final class OverlayWriter implements StoreWriter {
         if (!entryOpen && entrySeqno > active.previousSeqno) {
             sealActive();
         }
-        reclaimer.retire(layers, layers.base.seqno);
+        reclaimer.retire(published.layers(), layers.base.seqno);
     }
 }

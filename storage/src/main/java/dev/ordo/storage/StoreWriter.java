@@ -20,6 +20,9 @@ public interface StoreWriter extends StoreReader {
     /** Deletes {@code [from, to)} in constant time. Meant for rare, large deletions: each one slows reads slightly. */
     void deleteRange(byte[] from, byte[] to);
 
+    /** Returns an empty set of writes. Applying a large one takes far less time than its single writes would. */
+    StagedWrites createStagedWrites();
+
     /**
      * Makes all writes so far visible atomically, as the snapshot at the last begun seqno. Blocks only when unwritten
      * data is at its hard limit, far past a {@link Store#getWritePressure()} of 1.

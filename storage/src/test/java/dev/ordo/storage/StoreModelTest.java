@@ -26,6 +26,8 @@ class StoreModelTest {
     private final NavigableMap<byte[], VersionedValue> model = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], Long> lastChangeSeqnos = new TreeMap<>(Arrays::compareUnsigned);
     private final List<HeldSnapshot> heldSnapshots = new ArrayList<>();
+    private final NavigableMap<byte[], byte[]> stagedValues = new TreeMap<>(Arrays::compareUnsigned);
+    private StagedWrites stagedWrites;
     private Random random;
     private long seqno;
     private int provenUnchangedCount;
@@ -68,6 +70,7 @@ class StoreModelTest {
 
     private void runEntries(Store store, int entryCount) {
         StoreWriter writer = store.getWriter();
+        beginStaging(writer);
         for (int entry = 0; entry < entryCount; entry++) {
             seqno += 1 + random.nextInt(2);
             writer.beginEntry(seqno);
@@ -97,10 +100,26 @@ class StoreModelTest {
         heldSnapshots.clear();
     }
 
+    private void beginStaging(StoreWriter writer) {
+        stagedWrites = writer.createStagedWrites();
+        stagedValues.clear();
+    }
+
     private void write(StoreWriter writer) {
         byte[] key = createKey();
         int choice = random.nextInt(100);
-        if (choice < 75) {
+        if (choice < 3) {
+            stagedWrites.applyWrites();
+            stagedValues.forEach((stagedKey, value) -> {
+                model.compute(stagedKey, (_, _) -> value == null ? null : new VersionedValue(value, seqno));
+                lastChangeSeqnos.put(stagedKey, seqno);
+            });
+            beginStaging(writer);
+        } else if (choice < 15) {
+            byte[] value = choice < 6 ? null : createKey();
+            stagedWrites.addWrite(key, value);
+            stagedValues.put(key, value);
+        } else if (choice < 75) {
             byte[] value = new byte[random.nextInt(50) == 0 ? 2000 : random.nextInt(8)];
             random.nextBytes(value);
             writer.put(key, value);

@@ -1,0 +1,45 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.storage.StagedWrites;
+import dev.ordo.storage.StoreWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The first chunks of a large transaction, decoded and staged as they arrive, so that its commit has little left to do. */
+final class StagedChunks {
+    private static final int HEAP_BYTES_PER_READ = 80;
+    private static final int HEAP_BYTES_PER_WRITE = 200;
+
+    final List<Step> steps = new ArrayList<>();
+    final StagedWrites writes;
+    private boolean hasStructuralWrite;
+    private long heapBytes;
+
+    StagedChunks(StoreWriter writer) {
+        this.writes = writer.createStagedWrites();
+    }
+
+    void addChunk(Message.Chunk chunk) {
+        Step step = Step.decode(new ByteReader(chunk.step()));
+        steps.add(step);
+        heapBytes += chunk.step().length
+                + (long) HEAP_BYTES_PER_READ * step.reads().size()
+                + (long) HEAP_BYTES_PER_WRITE * step.writes().size();
+        for (Write write : step.writes()) {
+            hasStructuralWrite |= write.isStructural();
+            if (!hasStructuralWrite) {
+                writes.addWrite(write.key(), write.value());
+            }
+        }
+    }
+
+    /** Returns whether {@link #writes} has every write of {@link #steps}. */
+    boolean hasStagedAllWrites() {
+        return !hasStructuralWrite;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+}
