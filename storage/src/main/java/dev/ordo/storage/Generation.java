@@ -34,8 +34,10 @@ final class Generation {
         final long firstWord;
 
         final long secondWord;
+
         @SuppressWarnings("UnusedVariable") // Read through NEWEST.
         private @Nullable Version newest;
+
         private @Nullable Node next;
 
         private Node(byte[] key, long hash, @Nullable Version version) {

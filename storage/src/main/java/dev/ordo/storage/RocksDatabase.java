@@ -15,6 +15,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -38,6 +39,12 @@ final class RocksDatabase implements AutoCloseable {
     private static final int PLAIN_FORMAT_VERSION = 1;
     /** The version of a store that has a model, and so may have compressed values. */
     private static final int COMPRESSED_FORMAT_VERSION = 2;
+
+    /**
+     * A store with more ZSTD files than this keeps that codec for its last level. Compaction cannot apply a model to their
+     * values, and with LZ4 alone they would grow by up to half.
+     */
+    private static final int MIN_ZSTD_WRITE_BUFFER_COUNT = 10;
 
     private static final byte[] METADATA_FAMILY = "metadata".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(StandardCharsets.US_ASCII);
@@ -86,6 +93,10 @@ final class RocksDatabase implements AutoCloseable {
                     .setLevel0FileNumCompactionTrigger(pacing.level0CompactionFiles);
             if (access == Access.READ_WRITE) {
                 Files.createDirectories(directory);
+                if (StoreFiles.estimateZstdBytes(directory)
+                        > MIN_ZSTD_WRITE_BUFFER_COUNT * options.writeBufferBytes()) {
+                    rowOptions.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+                }
                 db = resources.register(RocksDB.open(databaseOptions, directory.toString(), descriptors, families));
             } else {
                 db = resources.register(

@@ -1,9 +1,13 @@
 package dev.ordo.storage;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.io.Files;
+import com.google.common.primitives.Bytes;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -13,6 +17,9 @@ import org.rocksdb.SstFileReader;
 public final class StoreFiles {
     /** For a store that a command opens briefly, outside a running site. */
     public static final StoreOptions OFFLINE_OPTIONS = StoreOptions.createDefault(8 << 20);
+
+    private static final int SAMPLED_FILE_COUNT = 32;
+    private static final byte[] ZSTD_MAGIC_NUMBER = {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD};
 
     private StoreFiles() {}
 
@@ -51,8 +58,26 @@ public final class StoreFiles {
 
     /** Returns the size of the table files in {@code directory}, or 0 if it does not exist. */
     static long sumTableFileBytes(Path directory) {
-        File[] files = directory.toFile().listFiles(file -> isTableFile(file.getName()));
-        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+        return Arrays.stream(listTableFiles(directory)).mapToLong(File::length).sum();
+    }
+
+    /** Estimates the size of the table files in {@code directory} that use ZSTD, from the first block of a few. */
+    static long estimateZstdBytes(Path directory) throws IOException {
+        File[] files = listTableFiles(directory);
+        int stride = Math.ceilDiv(files.length, SAMPLED_FILE_COUNT);
+        long sizeBytes = 0;
+        for (int index = 0; index < files.length; index += stride) {
+            // The frame follows the block's uncompressed length.
+            byte[] header =
+                    Files.asByteSource(files[index]).slice(0, Long.BYTES).read();
+            sizeBytes += Bytes.indexOf(header, ZSTD_MAGIC_NUMBER) > 0 ? stride * files[index].length() : 0;
+        }
+        return sizeBytes;
+    }
+
+    private static File[] listTableFiles(Path directory) {
+        return Objects.requireNonNullElse(
+                directory.toFile().listFiles(file -> isTableFile(file.getName())), new File[0]);
     }
 
     /** Checks the checksum of every block of the table {@code file}. */

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.SstFileWriter;
 
 class ValueCompressionTest {
     private static final int ROW_COUNT = 20_000;
@@ -96,6 +102,31 @@ class ValueCompressionTest {
                 directory.resolve("checkpoint"),
                 state -> state.get(createKey(1, 59_999), ReadMode.BLOCKING).seqno());
         assertThat(seqno).isEqualTo(60_000);
+    }
+
+    @Test
+    void keepsZstdInTheLastLevelOfALargeStoreThatUsesIt() throws Exception {
+        long zstdBytes;
+        try (RocksDatabase database = openDatabase();
+                Options options = new Options().setCompressionType(CompressionType.ZSTD_COMPRESSION);
+                EnvOptions environment = new EnvOptions();
+                SstFileWriter writer = new SstFileWriter(environment, options)) {
+            writer.open(directory.resolve("plain.sst").toString());
+            for (int index = 0; index < ROW_COUNT; index++) {
+                writer.put(createKey(1, index), RowFormat.encode(createMixedValue(index), index + 1, null));
+            }
+            writer.finish();
+            database.ingest(List.of(directory.resolve("plain.sst")));
+            zstdBytes = database.readTableFileBytes();
+        }
+        var smallBuffers = new StoreOptions(0, 0, 0, 0, 128 << 10, 1 << 30, Duration.ZERO, Duration.ZERO);
+        try (var database =
+                new RocksDatabase(directory.resolve("store"), smallBuffers, RocksDatabase.Access.READ_WRITE)) {
+            writeRows(database, 0, 10);
+            database.db.compactRange();
+            assertThat(database.readTableFileBytes()).isLessThan(zstdBytes * 11 / 10);
+        }
+        checkTable(directory.resolve("store"), 1, ROW_COUNT, ValueCompressionTest::createMixedValue);
     }
 
     @Test
