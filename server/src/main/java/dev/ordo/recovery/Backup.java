@@ -3,6 +3,7 @@ package dev.ordo.recovery;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * A directory with the whole state at one seqno: a checkpoint in {@code store}, and {@code backup.json}, which lists its
@@ -164,11 +166,13 @@ public final class Backup {
     }
 
     private void verifyFiles(int threadCount) throws IOException {
+        ThreadFactory factory = ThreadPriority.createBackgroundFactory("ordo-backup");
         try (ExecutorService executor =
-                Executors.newFixedThreadPool(threadCount, ThreadPriority.createBackgroundFactory("ordo-backup"))) {
+                Executors.newFixedThreadPool(threadCount, task -> factory.newThread(() -> CpuPacer.runPaced(task)))) {
             List<Future<CheckpointFile>> checks = manifest.files().stream()
                     .map(file -> executor.submit(() -> {
                         file.verifyCopy(getPath(file));
+                        CpuPacer.paceCurrentTask();
                         return file;
                     }))
                     .toList();

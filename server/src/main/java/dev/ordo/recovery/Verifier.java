@@ -7,6 +7,7 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StorageException;
+import dev.ordo.storage.ThreadPriority;
 import dev.ordo.transaction.Engine;
 import java.time.Duration;
 import java.util.List;
@@ -57,8 +58,8 @@ final class Verifier implements AutoCloseable {
     private final Duration silenceTimeout;
     private final Host host;
     private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
-    private final ExecutorService scanners = Executors.newThreadPerTaskExecutor(
-            Thread.ofPlatform().name("ordo-verify").daemon().factory());
+    private final ExecutorService scanners =
+            Executors.newThreadPerTaskExecutor(ThreadPriority.createBackgroundFactory("ordo-verify"));
     /** By seqno. Guarded by this object's monitor. */
     private final NavigableMap<Long, VerificationRound> rounds = new TreeMap<>();
 

@@ -109,7 +109,7 @@ final class OverlayWriter implements StoreWriter {
                 staged.stageWrite(key, value);
             }
 
-            /** Published snapshots keep the replaced generation, which no longer changes. */
+            // Published snapshots keep the replaced generation, which no longer changes.
             @Override
             public void applyWrites() {
                 checkEntryOpen();

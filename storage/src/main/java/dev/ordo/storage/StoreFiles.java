@@ -1,8 +1,8 @@
 package dev.ordo.storage;
 
-import com.google.common.reflect.Reflection;
 import com.google.common.io.Files;
 import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

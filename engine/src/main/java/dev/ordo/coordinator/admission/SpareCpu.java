@@ -5,12 +5,14 @@ import java.util.function.LongSupplier;
 
 /**
  * The CPU time that long tasks share: three quarters of the cores, less twice what the rest of the process uses, and at
- * least an eighth. Queueing delays short statements well before all cores are busy. Thread-safe.
+ * least a sixteenth. Queueing delays short statements well before all cores are busy. Thread-safe.
  */
 final class SpareCpu {
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     /** Bounds the pause that one step without a check, such as a sort, causes for all other tasks. */
     private static final long MAX_CHARGE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final double MIN_SHARE = 1.0 / 16;
 
     private final int cpuCount;
     private final LongSupplier processCpuClock;
@@ -26,7 +28,7 @@ final class SpareCpu {
     SpareCpu(int cpuCount, LongSupplier processCpuClock, long nowNanos) {
         this.cpuCount = cpuCount;
         this.processCpuClock = processCpuClock;
-        this.coreCount = cpuCount / 8.0;
+        this.coreCount = cpuCount * MIN_SHARE;
         this.usedUntilNanos = nowNanos;
         this.sampleNanos = nowNanos;
         this.accountedCpuNanos = processCpuClock.getAsLong();
@@ -39,7 +41,7 @@ final class SpareCpu {
             long processCpuNanos = processCpuClock.getAsLong();
             double otherCoreCount =
                     Math.max(0, (double) (processCpuNanos - accountedCpuNanos) / (double) (nowNanos - sampleNanos));
-            coreCount = Math.max(cpuCount / 8.0, cpuCount * 0.75 - 2 * otherCoreCount);
+            coreCount = Math.max(cpuCount * MIN_SHARE, cpuCount * 0.75 - 2 * otherCoreCount);
             accountedCpuNanos = processCpuNanos;
             sampleNanos = nowNanos;
         }

@@ -16,7 +16,7 @@ class SpareCpuTest {
     private long taskCpuNanos;
 
     @ParameterizedTest
-    @CsvSource({"40, 0, 6", "40, 1, 4", "40, 7, 1", "3, 0, 3", "1, 7, 1"})
+    @CsvSource({"40, 0, 6", "40, 1, 4", "40, 7, 0.5", "3, 0, 3", "1, 7, 0.5"})
     void longTasksShareWhatIsSpareOfEightCores(int taskCount, int otherCoreCount, double expectedCoreCount) {
         SpareCpu spareCpu = new SpareCpu(8, () -> taskCpuNanos + nowNanos * otherCoreCount, 0);
         PriorityQueue<Long> sliceEnds = new PriorityQueue<>(Collections.nCopies(taskCount, SLICE_NANOS));
