@@ -60,4 +60,5 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The memory overlay over RocksDB](storage-overlay.md)
 - [Reading table files without RocksDB](table-reader.md)
 - [Timestamp order: below the sequencer's latency floor](timestamp-order.md)
+- [Compressing single values](value-compression.md)
 - [SQL values and their encodings](values-and-codecs.md)

@@ -1,5 +1,7 @@
 # Compression of imported rows
 
+[Compressing single values](value-compression.md) has since replaced ZSTD.
+
 ## Problem
 
 The full rail data set is 41 GB of keys and values, and took 29.1 GB with LZ4. A state transfer copies every one of those
