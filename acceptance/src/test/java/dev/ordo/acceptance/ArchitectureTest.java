@@ -39,7 +39,7 @@ class ArchitectureTest {
         "session, sql storage broadcast statemachine coordinator transaction",
         "replica, sql storage broadcast statemachine coordinator transaction transport server.config",
         "archive, sql storage broadcast statemachine transaction log recovery replica server.config",
-        "pgwire, sql coordinator transaction session",
+        "pgwire, storage sql coordinator transaction session",
         "recovery, sql storage broadcast statemachine coordinator transaction session log transport server.config"
     })
     void componentUsesOnlyLowerComponents(String component, String dependencies) {

@@ -314,6 +314,11 @@ public final class ClientSession implements AutoCloseable {
         return block.findWritingTransaction() != null || isCopyingIn();
     }
 
+    /** Returns whether most of the recent transactions have submitted writes. */
+    public boolean runsMostlyUpdates() {
+        return context.tracker.transactionMix.isMostlyUpdates();
+    }
+
     /** Returns whether the prepared statement {@code statementName} reads rows and cannot write. */
     public boolean isQuery(String statementName) {
         PreparedSql sql = objects.getStatement(statementName).sql();

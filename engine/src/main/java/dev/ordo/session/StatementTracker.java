@@ -16,6 +16,8 @@ final class StatementTracker {
     /** A transaction's outcome is counted for this many of its distinct statements. */
     private static final int MAX_TRANSACTION_ENTRY_COUNT = 64;
 
+    final TransactionMix transactionMix = new TransactionMix();
+
     private final SessionActivity activity;
     private final SessionSettings settings;
     private final StatementStatistics statistics;
@@ -122,6 +124,9 @@ final class StatementTracker {
     }
 
     void endTransaction() {
+        if (activity.transactionStartNanos != 0) {
+            transactionMix.recordTransaction(commitStartNanos != 0);
+        }
         requestStartNanos = 0;
         activity.transactionStartNanos = 0;
         commitStartNanos = 0;

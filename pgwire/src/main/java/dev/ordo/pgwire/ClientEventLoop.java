@@ -1,18 +1,11 @@
 package dev.ordo.pgwire;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,38 +16,19 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
     private final LoopCountController controller;
-    private final List<ClientEventLoop> allLoops;
     private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
     private boolean hasSliceStarted;
     private long sliceStartNanos;
     private long reportStartNanos = System.nanoTime();
     private long busyNanos;
 
-    private ClientEventLoop(
+    ClientEventLoop(
             IoEventLoopGroup parent,
             Executor executor,
             IoHandlerFactory handlerFactory,
-            LoopCountController controller,
-            List<ClientEventLoop> allLoops) {
+            LoopCountController controller) {
         super(parent, executor, handlerFactory);
         this.controller = controller;
-        this.allLoops = allLoops;
-    }
-
-    static EventLoopGroup createGroup(int threadCount, LoopCountController controller, ThreadFactory threadFactory) {
-        List<ClientEventLoop> allLoops = new ArrayList<>();
-        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory()) {
-            @Override
-            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-                allLoops.add(new ClientEventLoop(this, executor, handlerFactory, controller, allLoops));
-                return allLoops.getLast();
-            }
-        };
-    }
-
-    /** Returns the loop that should now serve the session with {@code processId}. */
-    ClientEventLoop selectLoop(int processId) {
-        return allLoops.get(processId % controller.getLoopCount());
     }
 
     /** Starts the current poll's time slice, unless it has started. */

@@ -1,6 +1,5 @@
 package dev.ordo.pgwire;
 
-import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ final class EventLoopMonitor {
 
     private final List<AtomicLong> heartbeatNanosByLoop = new ArrayList<>();
 
-    EventLoopMonitor(EventLoopGroup eventLoops) {
+    EventLoopMonitor(Iterable<EventExecutor> eventLoops) {
         for (EventExecutor eventLoop : eventLoops) {
             AtomicLong heartbeatNanos = new AtomicLong(System.nanoTime());
             heartbeatNanosByLoop.add(heartbeatNanos);

@@ -1,12 +1,13 @@
 package dev.ordo.pgwire;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.storage.ThreadPriority;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -28,9 +29,12 @@ public final class PgServer implements AutoCloseable {
     /** Sessions end one by one, so that a pool keeps most of its connections while it opens new ones elsewhere. */
     private static final Duration DRAIN_INTERVAL = Duration.ofMillis(15);
 
-    final LoopCountController loopCountController;
+    /** For new connections, and for sessions that mostly read. */
+    final ClientLoopGroup queryLoops;
 
-    private final EventLoopGroup eventLoops;
+    /** For sessions that mostly update, which thus wait neither for queries nor for a thread that queries keep busy. */
+    final ClientLoopGroup updateLoops;
+
     private final EventLoopMonitor eventLoopMonitor;
     private final WorkerPool workers;
     private final ServerState state;
@@ -38,17 +42,17 @@ public final class PgServer implements AutoCloseable {
 
     private PgServer(PgServerConfig config, ClientSessionFactory sessionFactory, BooleanSupplier isCatchingUp)
             throws IOException {
-        loopCountController = new LoopCountController(config.ioThreadCount(), System.nanoTime());
-        eventLoops = ClientEventLoop.createGroup(
-                config.ioThreadCount(), loopCountController, new DefaultThreadFactory("client-io"));
-        eventLoopMonitor = new EventLoopMonitor(eventLoops);
+        queryLoops = new ClientLoopGroup(config.ioThreadCount(), new DefaultThreadFactory("client-io"));
+        updateLoops = new ClientLoopGroup(config.ioThreadCount(), new DefaultThreadFactory("client-update"));
+        updateLoops.forEach(loop -> loop.execute(ThreadPriority::raisePriority));
+        eventLoopMonitor = new EventLoopMonitor(Iterables.concat(queryLoops, updateLoops));
         workers = new WorkerPool(config.workerThreadCount());
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
-        var _ = eventLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
-        state = new ServerState(config, sessionFactory, workers);
+        var _ = queryLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
+        state = new ServerState(config, sessionFactory, workers, queryLoops, updateLoops);
         HandshakeThrottle throttle = new HandshakeThrottle(isCatchingUp);
         ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
+                .group(queryLoops)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -117,7 +121,7 @@ public final class PgServer implements AutoCloseable {
         Collections.shuffle(sessions);
         long intervalNanos = Math.min(DRAIN_INTERVAL.toNanos(), timeout.toNanos() / 2 / Math.max(1, sessions.size()));
         for (int index = 0; index < sessions.size(); index++) {
-            var _ = eventLoops.schedule(sessions.get(index)::notifyDrain, index * intervalNanos, TimeUnit.NANOSECONDS);
+            var _ = queryLoops.schedule(sessions.get(index)::notifyDrain, index * intervalNanos, TimeUnit.NANOSECONDS);
         }
         awaitNoSessions(timeout);
     }
@@ -125,7 +129,7 @@ public final class PgServer implements AutoCloseable {
     /** Closes the listener and every connection, and stops the threads. */
     @Override
     public void close() {
-        if (eventLoops.isShuttingDown()) {
+        if (queryLoops.isShuttingDown()) {
             return;
         }
         listener.close().awaitUninterruptibly();
@@ -144,8 +148,9 @@ public final class PgServer implements AutoCloseable {
 
     private void stopThreads() {
         workers.stop(STOP_TIMEOUT);
-        eventLoops
-                .shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .awaitUninterruptibly();
+        for (ClientLoopGroup group : List.of(updateLoops, queryLoops)) {
+            group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .awaitUninterruptibly();
+        }
     }
 }

@@ -33,6 +33,8 @@ final class ServerState {
     final PgServerConfig config;
     final ClientSessionFactory sessionFactory;
     final Executor workers;
+    final ClientLoopGroup queryLoops;
+    final ClientLoopGroup updateLoops;
     final LongAdder refusedConnectionCount = new LongAdder();
     final LongAdder authenticationFailureCount = new LongAdder();
     final LongAdder workerTaskCount = new LongAdder();
@@ -42,10 +44,17 @@ final class ServerState {
     private int lastProcessId;
     private volatile boolean isDraining;
 
-    ServerState(PgServerConfig config, ClientSessionFactory sessionFactory, Executor workers) {
+    ServerState(
+            PgServerConfig config,
+            ClientSessionFactory sessionFactory,
+            Executor workers,
+            ClientLoopGroup queryLoops,
+            ClientLoopGroup updateLoops) {
         this.config = config;
         this.sessionFactory = sessionFactory;
         this.workers = workers;
+        this.queryLoops = queryLoops;
+        this.updateLoops = updateLoops;
         // The last quarter of the file descriptors is for the store, the log and the peers.
         long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();

@@ -229,7 +229,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             writer.trim();
         }
         reportMemory();
-        ClientEventLoop targetLoop = eventLoop.selectLoop(processId);
+        ClientLoopGroup loops = session.runsMostlyUpdates() ? server.updateLoops : server.queryLoops;
+        ClientEventLoop targetLoop = loops.selectLoop(processId);
         if (!targetLoop.equals(eventLoop) && state == State.READY && !isClosing) {
             moveToLoop(targetLoop);
         } else {

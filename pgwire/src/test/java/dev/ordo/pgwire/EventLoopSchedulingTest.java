@@ -72,6 +72,29 @@ class EventLoopSchedulingTest {
     }
 
     @Test
+    void updatingSessionIsServedWhileTheQueryLoopIsBlocked() throws Exception {
+        startServer(1);
+        try (WireClient client = connect()) {
+            client.queryRows("CREATE TABLE numbers (number integer)");
+            for (int index = 0; index < 4; index++) {
+                client.queryRows("INSERT INTO numbers VALUES (1)");
+            }
+            acceptPermit.acquire();
+            try (var _ = new WireClient(server.getAddress())) {
+                await().until(acceptPermit::hasQueuedThreads);
+                assertThat(client.query("INSERT INTO numbers VALUES (2)")).containsExactly("C:INSERT 0 1", "Z:I");
+            } finally {
+                acceptPermit.release();
+            }
+            for (int index = 0; index < 8; index++) {
+                assertThat(client.queryRows("SELECT count(*) FROM numbers")).containsExactly("5");
+            }
+            client.queryRows("INSERT INTO numbers VALUES (3)");
+            assertThat(committingThread.get().getName()).startsWith("client-io");
+        }
+    }
+
+    @Test
     void tlsSessionMovesWithItsOpenTransaction() throws Exception {
         startServer(2);
         String url = "jdbc:postgresql://127.0.0.1:%d/ordo?sslmode=require"
@@ -136,9 +159,11 @@ class EventLoopSchedulingTest {
     /** Its reports are dated in the future, so that those of the loops end no averaging interval. */
     private void setLoopCount(int loopCount) {
         long futureNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-        server.loopCountController.reportLoad(1, 1, futureNanos);
-        if (loopCount == 1) {
-            server.loopCountController.reportLoad(0, 1, futureNanos + TimeUnit.HOURS.toNanos(1));
+        for (ClientLoopGroup group : List.of(server.queryLoops, server.updateLoops)) {
+            group.controller.reportLoad(1, 1, futureNanos);
+            if (loopCount == 1) {
+                group.controller.reportLoad(0, 1, futureNanos + TimeUnit.HOURS.toNanos(1));
+            }
         }
     }
 

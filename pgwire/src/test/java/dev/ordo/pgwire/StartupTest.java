@@ -122,7 +122,9 @@ class StartupTest {
         ServerState state = new ServerState(
                 TestServer.createConfig(REMOTE_ADDRESS, tlsContext, 1, Duration.ofMinutes(1), new byte[] {1}),
                 new ClientSessionFactory(server.engine.getEngine(), new OutcomeListener() {}),
-                Runnable::run);
+                Runnable::run,
+                server.server.queryLoops,
+                server.server.updateLoops);
         channel.pipeline().addLast(new StartupHandler(state, channel));
         channel.writeInbound(Unpooled.wrappedBuffer(client.addStartupPacket(WireClient.PROTOCOL_3_0, "ordo", Map.of())
                 .takeOutput()));
