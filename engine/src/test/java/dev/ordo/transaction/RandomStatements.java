@@ -72,6 +72,12 @@ final class RandomStatements {
             SELECT sum(id) FROM carts, generate_series(1, 6000) WHERE price = 1 + #9
             UPDATE items SET amount = 0 WHERE amount IS NULL
             DELETE FROM items WHERE code > #100 AND amount = #10
+            DO $$ BEGIN SET CONSTRAINTS ALL DEFERRED; UPDATE items SET code = #30 WHERE id = #30; END $$
+            DELETE FROM seats WHERE number = #6
+            DELETE FROM carts WHERE id = #30
+            UPDATE parents SET value = power(c.total, 1) FROM (SELECT count(*) AS total FROM carts WHERE price + 0 > #10) c WHERE id = #3
+            SELECT to_char(count(*), '9999') FROM carts WHERE price >= 0 AND is_expired
+            SELECT id, rank() OVER (ORDER BY id) FROM carts WHERE id > #20 AND price + 0 = #9 + 1
             CALL expire_carts(get_value(#3))
             DO $$ DECLARE bound int := (SELECT value FROM parents WHERE id = #3); BEGIN UPDATE carts SET price = 0 WHERE price > bound; END $$
             DO $$ DECLARE bound int; BEGIN SELECT value INTO bound FROM parents WHERE id = #3; DELETE FROM carts WHERE price > bound; END $$
@@ -111,6 +117,7 @@ final class RandomStatements {
             CREATE TABLE IF NOT EXISTS scratch (id int PRIMARY KEY)
             DROP TABLE IF EXISTS scratch
             TRUNCATE notes
+            ALTER TABLE carts DROP CONSTRAINT IF EXISTS bound, ADD CONSTRAINT bound CHECK (price < #5 + 6)
             CREATE OR REPLACE TRIGGER trigger_#2 BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION cap_amount()
             CREATE OR REPLACE TRIGGER trigger_#2 AFTER UPDATE OR DELETE ON items FOR EACH ROW WHEN (OLD.amount > #5) EXECUTE FUNCTION count_call()
             CREATE OR REPLACE TRIGGER trigger_#2 AFTER INSERT OR DELETE ON items EXECUTE FUNCTION count_call()

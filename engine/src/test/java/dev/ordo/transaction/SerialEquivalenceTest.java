@@ -64,6 +64,12 @@ class SerialEquivalenceTest {
         StreamMirror mirror = new StreamMirror(cluster);
         runClients(seed);
 
+        long seqno = cluster.getSite(1).store.getPublishedSeqno();
+        cluster.settle();
+        assertThat(cluster.getSites().stream().map(site -> site.dumpRows(seqno)).distinct().count())
+                .as("seed %d: the number of different states", seed)
+                .isOne();
+
         history.sort(Comparator.comparingLong(Committed::seqno).thenComparing(Committed::isReadOnly));
         assertThat(history).filteredOn(each -> !each.isReadOnly()).hasSizeGreaterThan(50);
         history.forEach(transaction -> runSerially(transaction, seed));
