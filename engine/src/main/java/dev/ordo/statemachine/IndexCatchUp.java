@@ -102,6 +102,8 @@ public final class IndexCatchUp {
             return new Outcome.Conflict(conflictKey, String.valueOf(e.getMessage()));
         } catch (SqlException e) {
             return new Outcome.Failed(e);
+        } catch (RuntimeException e) {
+            return Replayer.handleExecutorFailure(e);
         }
     }
 

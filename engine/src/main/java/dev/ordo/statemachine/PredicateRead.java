@@ -38,7 +38,8 @@ public record PredicateRead(Invocation invocation, long validatedSeqno) {
     }
 
     /** Returns null, or the conflict with a row of state, which has the catalog of the snapshot. */
-    Outcome.@Nullable Conflict findConflict(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
+    @Nullable
+    Outcome findConflict(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
         byte[] key = CatalogKeys.getVersionKey();
         try {
             RowFilter filter = bindFilter(sqlEngine, state, context);
@@ -62,6 +63,8 @@ public record PredicateRead(Invocation invocation, long validatedSeqno) {
             return new Outcome.Conflict(key, String.valueOf(e.getMessage()));
         } catch (SqlException e) {
             return new Outcome.Conflict(key, "a statement would now fail with SQLSTATE " + e.code());
+        } catch (RuntimeException e) {
+            return Replayer.handleExecutorFailure(e);
         }
     }
 

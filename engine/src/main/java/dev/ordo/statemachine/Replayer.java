@@ -110,19 +110,25 @@ public final class Replayer {
             return new Result(execution.createConflict(String.valueOf(e.getMessage())), List.of());
         } catch (SqlException e) {
             return new Result(execution.createFailure(e), List.of());
-        } catch (StorageException | WouldBlockException | SnapshotExpiredException e) {
-            throw e;
         } catch (RuntimeException e) {
-            LOGGER.error("replay failed inside the executor, so this site aborts the transaction", e);
-            // The cause may be local. The others then commit, and the comparison of digests stops this site.
-            return new Result(
-                    new Outcome.Failed(new SqlException(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the outcome of the transaction is unknown: its replay failed with an internal error")),
-                    List.of());
+            return new Result(handleExecutorFailure(e), List.of());
         } finally {
             transaction.endReplay();
         }
+    }
+
+    /** Returns the outcome of a transaction whose SQL has met a bug, which must not stop all sites. Rethrows an error of the store. */
+    static Outcome handleExecutorFailure(RuntimeException failure) {
+        if (failure instanceof StorageException
+                || failure instanceof WouldBlockException
+                || failure instanceof SnapshotExpiredException) {
+            throw failure;
+        }
+        LOGGER.error("replay failed inside the executor, so this site aborts the transaction", failure);
+        // The cause may be local. The others then commit, and the comparison of digests stops this site.
+        return new Outcome.Failed(new SqlException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the outcome of the transaction is unknown: its replay failed with an internal error"));
     }
 
     private static byte[] findFirstKey(@Nullable Read[] changedReads) {

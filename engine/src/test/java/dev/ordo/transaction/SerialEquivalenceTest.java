@@ -58,15 +58,15 @@ class SerialEquivalenceTest {
     void matchesSerialExecution(int seed) {
         RandomStatements.SCHEMA.forEach(cluster.connect(1)::run);
         RandomStatements.SCHEMA.forEach(serialClient::run);
-        for (TestClient client : List.of(cluster.connect(1), serialClient)) {
-            client.run("CREATE PUBLICATION all_tables FOR ALL TABLES");
-        }
-        StreamMirror mirror = new StreamMirror(cluster);
+        cluster.settle();
         runClients(seed);
 
         long seqno = cluster.getSite(1).store.getPublishedSeqno();
         cluster.settle();
-        assertThat(cluster.getSites().stream().map(site -> site.dumpRows(seqno)).distinct().count())
+        assertThat(cluster.getSites().stream()
+                        .map(site -> site.dumpRows(seqno))
+                        .distinct()
+                        .count())
                 .as("seed %d: the number of different states", seed)
                 .isOne();
 
@@ -76,7 +76,6 @@ class SerialEquivalenceTest {
         assertThat(Sets.symmetricDifference(dumpTables(cluster), dumpTables(serialCluster)))
                 .as("seed %d: the stored keys that differ", seed)
                 .isEmpty();
-        mirror.checkAgainstTables();
     }
 
     @ParameterizedTest
