@@ -3,6 +3,7 @@ package dev.ordo.storage;
 import java.lang.invoke.ConstantBootstraps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -100,6 +101,8 @@ final class Generation {
     long previousSeqno;
 
     private long stagedSeqno;
+    /** Staged nodes are not in the hash table, because growing it to a million nodes pauses the writer for 100 ms. */
+    private int stagedNodeCount;
 
     private final Node head = new Node(new byte[0], 0, new Version(0, null, null));
     private final NodeIndex nodeIndex = new NodeIndex(head);
@@ -161,7 +164,8 @@ final class Generation {
         StagedNode node = (StagedNode) findNode(key, hash);
         if (node == null) {
             node = new StagedNode(key, hash);
-            insertNode(node);
+            linkNode(node);
+            stagedNodeCount++;
         }
         node.value = value;
     }
@@ -171,6 +175,7 @@ final class Generation {
         stagedSeqno = seqno;
         previousSeqno = active.previousSeqno;
         rangeDeletions = active.rangeDeletions;
+        table = new NodeTable(active.table.getSlotCount());
         long totalBytes = sizeBytes + active.sizeBytes;
         for (Node node : active.getSealedNodes()) {
             if (findNode(node.key, node.hash) == null) {
@@ -205,7 +210,12 @@ final class Generation {
 
     @Nullable
     Node findNode(byte[] key, long hash) {
-        return table.find(key, hash);
+        Node node = table.find(key, hash);
+        if (node != null || stagedNodeCount == 0) {
+            return node;
+        }
+        Node ceiling = findCeiling(key);
+        return ceiling != null && Arrays.equals(ceiling.key, key) ? ceiling : null;
     }
 
     /** Returns the nodes in key order. The generation gets no further writes. */
@@ -256,17 +266,18 @@ final class Generation {
         NEWEST.setRelease(node, new Version(seqno, row, newest.seqno() == seqno ? newest.older() : newest));
     }
 
-    private void insertNode(Node node) {
+    private void linkNode(Node node) {
         nodeIndex.insert(node);
         sizeBytes += NODE_OVERHEAD_BYTES + node.key.length;
-        if (++nodeCount * 2 <= table.getSlotCount()) {
-            table.add(node);
-            return;
+        nodeCount++;
+    }
+
+    private void insertNode(Node node) {
+        linkNode(node);
+        NodeTable current = table;
+        if ((nodeCount - stagedNodeCount) * 2 > current.getSlotCount()) {
+            table = current = current.createLargerCopy();
         }
-        NodeTable largerTable = new NodeTable(table.getSlotCount() * 4);
-        for (Node existing = head.getNext(); existing != null; existing = existing.getNext()) {
-            largerTable.add(existing);
-        }
-        table = largerTable;
+        current.add(node);
     }
 }

@@ -50,6 +50,16 @@ final class NodeTable {
         TAGS.setRelease(tags, slot, getTag(node.hash));
     }
 
+    NodeTable createLargerCopy() {
+        NodeTable larger = new NodeTable(4 * tags.length);
+        for (int slot = 0; slot < tags.length; slot++) {
+            if (tags[slot] != 0) {
+                larger.add(nodes[slot]);
+            }
+        }
+        return larger;
+    }
+
     private static byte getTag(long hash) {
         return (byte) (hash >>> 56 | 1);
     }

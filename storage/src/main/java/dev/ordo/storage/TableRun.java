@@ -15,6 +15,8 @@ final class TableRun implements SortedRun {
     private final TableFile[] files;
     /** The first 16 bytes of each file's largest key. */
     private final long[] words;
+    /** The same for the smallest keys. */
+    private final long[] smallestWords;
 
     /** Creates a run of {@code files}, which are in key order. */
     TableRun(List<TableFile> files, StoredModels models) {
@@ -22,6 +24,21 @@ final class TableRun implements SortedRun {
         this.files = files.toArray(TableFile[]::new);
         this.words = new long[2 * files.size()];
         Arrays.setAll(words, index -> Keys.readWord(files.get(index / 2).largestKey, index % 2 * Long.BYTES));
+        this.smallestWords = new long[words.length];
+        Arrays.setAll(smallestWords, index -> Keys.readWord(files.get(index / 2).smallestKey, index % 2 * Long.BYTES));
+    }
+
+    /** Compares a file's smallest key with {@code key}, where null is above all. */
+    private int compareSmallestKey(int fileIndex, byte @Nullable [] key) {
+        if (key == null) {
+            return -1;
+        }
+        int order = Keys.compareWords(
+                smallestWords[2 * fileIndex],
+                smallestWords[2 * fileIndex + 1],
+                Keys.readWord(key, 0),
+                Keys.readWord(key, Long.BYTES));
+        return order != 0 ? order : Arrays.compareUnsigned(files[fileIndex].smallestKey, key);
     }
 
     /** Returns the index of the first file whose largest key is at or above {@code key}, or the file count. */
@@ -45,7 +62,7 @@ final class TableRun implements SortedRun {
     public @Nullable Entry findEntry(byte[] key, long filterHash, long sequenceNumber, ReadMode mode) {
         for (int index = findFile(key); index < files.length; index++) {
             TableFile file = files[index];
-            if (file.mayContain(filterHash) && !Keys.isBelow(key, file.smallestKey)) {
+            if (compareSmallestKey(index, key) <= 0 && file.mayContain(filterHash)) {
                 Entry entry = readEntry(key, sequenceNumber, mode);
                 if (entry == null) {
                     file.recordAbsentKey();
@@ -103,7 +120,7 @@ final class TableRun implements SortedRun {
 
         private boolean seek(byte[] key) {
             fileIndex = findFile(key);
-            if (fileIndex == files.length || !Keys.isBelow(files[fileIndex].smallestKey, scan.to())) {
+            if (fileIndex == files.length || compareSmallestKey(fileIndex, scan.to()) >= 0) {
                 return false;
             }
             blockIndex = files[fileIndex].findBlock(key);
@@ -112,7 +129,7 @@ final class TableRun implements SortedRun {
 
         private boolean seekBelow(byte @Nullable [] key) {
             fileIndex = key == null ? files.length : findFile(key);
-            if (key != null && fileIndex < files.length && Keys.isBelow(files[fileIndex].smallestKey, key)) {
+            if (key != null && fileIndex < files.length && compareSmallestKey(fileIndex, key) < 0) {
                 blockIndex = files[fileIndex].findBlock(key);
                 if (blockIndex < files[fileIndex].getBlockCount()) {
                     loadBlock().seek(key);
@@ -124,7 +141,7 @@ final class TableRun implements SortedRun {
 
         private boolean enterNextBlock() {
             for (blockIndex++; blockIndex >= files[fileIndex].getBlockCount(); blockIndex = 0) {
-                if (++fileIndex == files.length || !Keys.isBelow(files[fileIndex].smallestKey, scan.to())) {
+                if (++fileIndex == files.length || compareSmallestKey(fileIndex, scan.to()) >= 0) {
                     return false;
                 }
             }
