@@ -9,14 +9,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * An event loop on which updates overtake queries. Queries run at once only during the first time slice after a poll.
- * Later ones are deferred, and run a slice at a time between polls. See journal/client-event-loops.md.
+ * An event loop on which updates overtake queries and batches. These run at once only during the first time slice
+ * after a poll. Later ones are deferred, and run a slice at a time between polls. See journal/client-event-loops.md.
  */
 final class ClientEventLoop extends SingleThreadIoEventLoop {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
     private final LoopCountController controller;
-    private final Queue<Runnable> deferredQueries = new ArrayDeque<>();
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private boolean hasSliceStarted;
     private long sliceStartNanos;
     private long reportStartNanos = System.nanoTime();
@@ -43,13 +43,13 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         return System.nanoTime() - sliceStartNanos > SLICE_NANOS;
     }
 
-    boolean hasDeferredQueries() {
-        return !deferredQueries.isEmpty();
+    boolean hasDeferredTasks() {
+        return !deferredTasks.isEmpty();
     }
 
-    /** Runs {@code query} after those deferred earlier. Call it on this loop. */
-    void deferQuery(Runnable query) {
-        deferredQueries.add(query);
+    /** Runs {@code task} after those deferred earlier. Call it on this loop. */
+    void deferTask(Runnable task) {
+        deferredTasks.add(task);
     }
 
     @Override
@@ -60,18 +60,18 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || hasDeferredQueries();
+        return super.hasTasks() || hasDeferredTasks();
     }
 
     @Override
     protected void afterRunningAllTasks() {
         super.afterRunningAllTasks();
-        if (hasDeferredQueries()) {
+        if (hasDeferredTasks()) {
             startSlice();
         }
         long workStartNanos = sliceStartNanos;
-        if (hasDeferredQueries()) {
-            runDeferredQueries();
+        if (hasDeferredTasks()) {
+            runDeferredTasks();
         }
         long nowNanos = System.nanoTime();
         busyNanos += hasSliceStarted ? nowNanos - workStartNanos : 0;
@@ -82,14 +82,14 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         }
     }
 
-    /** Queries get as much time as the other work of this poll took, so that updates cannot starve them. */
-    private void runDeferredQueries() {
+    /** Deferred tasks get as much time as the other work of this poll took, so that updates cannot starve them. */
+    private void runDeferredTasks() {
         long nowNanos = System.nanoTime();
         long deadlineNanos = nowNanos + Math.max(SLICE_NANOS, nowNanos - sliceStartNanos);
         do {
             sliceStartNanos = nowNanos;
-            safeExecute(deferredQueries.remove());
+            safeExecute(deferredTasks.remove());
             nowNanos = System.nanoTime();
-        } while (hasDeferredQueries() && nowNanos - deadlineNanos < 0);
+        } while (hasDeferredTasks() && nowNanos - deadlineNanos < 0);
     }
 }

@@ -27,6 +27,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     /** The messages that one connection may handle before the others on its event loop get a turn. */
     private static final int MAX_CONSECUTIVE_MESSAGES = 512;
 
+    /** More messages than one statement of a transaction has, with BEGIN and a savepoint. */
+    private static final int MIN_BATCH_MESSAGES = 16;
+
     private enum State {
         /** Handling messages, or waiting for one. */
         READY,
@@ -51,7 +54,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     private volatile boolean isDraining;
     private boolean isReadingPaused;
 
-    /** Whether the next message has waited among the event loop's deferred queries. */
+    /** Whether the session waits among the event loop's deferred tasks. */
     private boolean isDeferred;
 
     private long idleDeadlineNanos;
@@ -190,12 +193,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 closeAfterOutput();
                 return;
             }
-            boolean defersQueries = MessageDispatcher.startsStatement(reader)
-                    && (wasDeferred
-                            ? messageCount > 0 && eventLoop.isSliceOver()
-                            : eventLoop.hasDeferredQueries() || eventLoop.isSliceOver());
-            if (defersQueries && MessageDispatcher.startsQuery(reader, session)) {
-                deferQuery();
+            if (MessageDispatcher.startsStatement(reader) && shouldDeferStatement(wasDeferred, messageCount)) {
+                reader.unreadMessage();
+                suspend(Suspension.OUTPUT);
                 return;
             }
             MessageDispatcher.dispatch(reader, session);
@@ -203,17 +203,12 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         suspend(Objects.requireNonNullElse(session.getSuspension(), Suspension.OUTPUT));
     }
 
-    private void deferQuery() {
-        reader.unreadMessage();
-        sendOutput();
-        if (!channel.isWritable()) {
-            suspend(Suspension.OUTPUT);
-            return;
-        }
-        reportMemory();
-        state = State.AWAITING_CALLBACK;
-        isDeferred = true;
-        eventLoop.deferQuery(this::continueSession);
+    /** A query yields to all waiting work, and an update only as part of a batch. */
+    private boolean shouldDeferStatement(boolean wasDeferred, int handledMessageCount) {
+        boolean isTurnOver = wasDeferred
+                ? handledMessageCount > 0 && eventLoop.isSliceOver()
+                : eventLoop.hasDeferredTasks() || eventLoop.isSliceOver();
+        return isTurnOver && (handledMessageCount >= MIN_BATCH_MESSAGES || MessageDispatcher.startsQuery(reader, session));
     }
 
     private void awaitInput() {
@@ -292,7 +287,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private void scheduleContinuation() {
         state = State.AWAITING_CALLBACK;
-        submitTask(this::continueSession);
+        isDeferred = true;
+        eventLoop.deferTask(this::continueSession);
     }
 
     private void resumeOnWorker() {

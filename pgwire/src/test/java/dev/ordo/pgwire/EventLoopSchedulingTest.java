@@ -72,6 +72,31 @@ class EventLoopSchedulingTest {
     }
 
     @Test
+    void updateOvertakesABatchOfUpdates() throws Exception {
+        startServer(1);
+        try (WireClient loader = connect();
+                WireClient updater = connect()) {
+            updater.queryRows("CREATE TABLE events (source text, occurred_at timestamptz)");
+            loader.parse("s", "INSERT INTO events SELECT 'batch', max(clock_timestamp()) FROM generate_series(1, 300)").sync();
+            acceptPermit.acquire();
+            try (var _ = new WireClient(server.getAddress())) {
+                await().until(acceptPermit::hasQueuedThreads);
+                for (int index = 0; index < 200; index++) {
+                    loader.bind("", "s").execute("", 0);
+                }
+                loader.add('S').send();
+                updater.add('Q', "INSERT INTO events VALUES ('single', clock_timestamp())").send();
+            } finally {
+                acceptPermit.release();
+            }
+            assertThat(updater.readUntilReady()).containsExactly("C:INSERT 0 1", "Z:I");
+            assertThat(loader.readUntilReady()).hasSize(401).endsWith("C:INSERT 0 1", "Z:I");
+            assertThat(updater.queryRows("SELECT source FROM events ORDER BY occurred_at DESC LIMIT 1"))
+                    .containsExactly("batch");
+        }
+    }
+
+    @Test
     void updatingSessionIsServedWhileTheQueryLoopIsBlocked() throws Exception {
         startServer(1);
         try (WireClient client = connect()) {
