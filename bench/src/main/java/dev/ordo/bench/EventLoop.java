@@ -22,15 +22,6 @@ import java.util.concurrent.locks.LockSupport;
  * journal/load-generator.md.
  */
 final class EventLoop implements AutoCloseable {
-    /**
-     * While a timer is due within the selector's resolution of 1 ms, the loop polls at this interval. It can delay a
-     * request and each reply by this much, which counts as latency.
-     */
-    private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
-
-    /** The time for which threads of low priority run before the others get a turn. */
-    private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
-
     private static final long MAX_SELECT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Is called in each iteration of the loop. */
@@ -39,18 +30,22 @@ final class EventLoop implements AutoCloseable {
         long runDueWork();
     }
 
+    /**
+     * While a timer is due within the selector's resolution of 1 ms, the loop polls at this interval. It can delay a
+     * request and each reply by this much, which counts as latency.
+     */
+    private final long pollIntervalNanos;
+
     private final Selector selector;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final Queue<Runnable> lowPriorityTasks = new ConcurrentLinkedQueue<>();
     private final List<Timer> timers = new CopyOnWriteArrayList<>();
-    private final Thread.Builder virtualThreads = createVirtualThreadBuilder(task -> submitTask(tasks, task));
-    private final Thread.Builder lowPriorityThreads =
-            createVirtualThreadBuilder(task -> submitTask(lowPriorityTasks, task));
+    private final Thread.Builder virtualThreads = createVirtualThreadBuilder(this::submitTask);
     private final Thread thread;
     private volatile boolean isSelecting;
     private volatile boolean isClosed;
 
-    EventLoop(String name) throws IOException {
+    EventLoop(String name, long pollIntervalNanos) throws IOException {
+        this.pollIntervalNanos = pollIntervalNanos;
         selector = Selector.open();
         thread = Thread.ofPlatform().name(name).daemon().start(this::runLoop);
     }
@@ -58,11 +53,6 @@ final class EventLoop implements AutoCloseable {
     /** Starts a virtual thread that runs only on this loop. */
     Thread startThread(Runnable task) {
         return virtualThreads.start(task);
-    }
-
-    /** As {@link #startThread}, but a backlog of such threads does not delay the others. */
-    Thread startLowPriorityThread(Runnable task) {
-        return lowPriorityThreads.start(task);
     }
 
     void addTimer(Timer timer) {
@@ -81,8 +71,8 @@ final class EventLoop implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private void submitTask(Queue<Runnable> queue, Runnable task) {
-        queue.add(task);
+    private void submitTask(Runnable task) {
+        tasks.add(task);
         if (isSelecting) {
             selector.wakeup();
         }
@@ -97,9 +87,7 @@ final class EventLoop implements AutoCloseable {
                 runTasks();
                 long nextTimerNanos = System.nanoTime() + runTimers();
                 runTasks();
-                if (lowPriorityTasks.isEmpty()) {
-                    waitForWork(startNanos, nextTimerNanos);
-                }
+                waitForWork(startNanos, nextTimerNanos);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -118,17 +106,13 @@ final class EventLoop implements AutoCloseable {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
-        long deadlineNanos = System.nanoTime() + SLICE_NANOS;
-        while (!lowPriorityTasks.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            lowPriorityTasks.remove().run();
-        }
     }
 
     private void waitForWork(long iterationStartNanos, long nextTimerNanos) throws IOException {
         long nowNanos = System.nanoTime();
         long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(nextTimerNanos - nowNanos);
         if (timeoutMillis <= 0) {
-            LockSupport.parkNanos(iterationStartNanos + POLL_INTERVAL_NANOS - nowNanos);
+            LockSupport.parkNanos(iterationStartNanos + pollIntervalNanos - nowNanos);
             return;
         }
         isSelecting = true;

@@ -26,8 +26,6 @@ final class EventLoopSocket extends Socket {
     private final Socket socket = channel.socket();
     private @Nullable SelectionKey key;
     private @Nullable Thread waitingThread;
-    /** Stays true until an unparked thread runs, which may be several polls later. */
-    private boolean isWaiting;
     /** False if the last read drained the socket. The next one then waits first, which saves a system call. */
     private boolean mayHaveInput;
 
@@ -44,7 +42,7 @@ final class EventLoopSocket extends Socket {
         if (waitingThread != null) {
             LockSupport.unpark(waitingThread);
             waitingThread = null;
-        } else if (key != null && !isWaiting) {
+        } else if (key != null) {
             // Unrequested input, such as the end of the stream, would otherwise be reported by every poll.
             key.interestOps(0);
         }
@@ -57,7 +55,6 @@ final class EventLoopSocket extends Socket {
         attachedKey.interestOps(operation);
         long deadlineNanos = timeoutMillis == 0 ? 0 : System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         waitingThread = Thread.currentThread();
-        isWaiting = true;
         try {
             while (waitingThread != null) {
                 if (Thread.currentThread().isInterrupted()) {
@@ -72,7 +69,6 @@ final class EventLoopSocket extends Socket {
             }
         } finally {
             waitingThread = null;
-            isWaiting = false;
         }
     }
 

@@ -24,6 +24,11 @@ public final class LoadGenerator {
     private static final double ROUND_TRIPS_PER_UPDATE = 2.4;
     /** Keeps an event loop about half busy on a slow virtual machine. */
     private static final double ROUND_TRIP_RATE_PER_LOOP = 15_000;
+
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+    /** Saves a busy loop of reads a quarter of its CPU. Updates would pay for it with each round trip. */
+    private static final long BUSY_POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
     /** Without a start time, the run starts after this long even if connections are still being opened. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
 
@@ -51,7 +56,6 @@ public final class LoadGenerator {
         var run = new Run(settings, dataSet);
         double coreCount;
         try {
-            startEventLoops();
             startWorkers(run);
             startClock(run, dataSet);
             loopByPool.forEach((pool, loop) -> loop.addTimer(pool));
@@ -90,22 +94,29 @@ public final class LoadGenerator {
         }
     }
 
-    private void startEventLoops() throws IOException {
-        double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
-        double roundTripRate =
-                (updateRate * (ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1) + settings.readRate())
-                        * settings.endpoints().size()
-                        / settings.siteCount();
+    /** Starts the loops for reads or for updates, of which all sites together make {@code totalRoundTripRate}. */
+    private List<EventLoop> startEventLoops(double totalRoundTripRate, boolean isForUpdates) throws IOException {
+        double roundTripRate = totalRoundTripRate * settings.endpoints().size() / settings.siteCount();
         int coreCount = Runtime.getRuntime().availableProcessors();
         // A request to a lightly loaded site has to wake its thread, so many sites need more loops than their rate.
         int minLoopCount = Math.clamp(settings.endpoints().size(), 1, Math.max(1, coreCount / 4));
-        int loopCount = Math.clamp((long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP), minLoopCount, coreCount);
+        int loopCount = roundTripRate == 0
+                ? 0
+                : Math.clamp((long) Math.ceil(roundTripRate / ROUND_TRIP_RATE_PER_LOOP), minLoopCount, coreCount);
+        boolean isBusy = !isForUpdates && roundTripRate > loopCount * ROUND_TRIP_RATE_PER_LOOP / 2;
         for (int index = 0; index < loopCount; index++) {
-            loops.add(new EventLoop("generator-" + index));
+            loops.add(new EventLoop(
+                    (isForUpdates ? "updates-" : "reads-") + index,
+                    isBusy ? BUSY_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS));
         }
+        return List.copyOf(loops.subList(loops.size() - loopCount, loops.size()));
     }
 
-    private void startWorkers(Run run) {
+    private void startWorkers(Run run) throws IOException {
+        double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
+        List<EventLoop> updateLoops = startEventLoops(
+                updateRate * (ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1), true);
+        List<EventLoop> readLoops = startEventLoops(settings.readRate(), false);
         var sharedBookingId = new AtomicLong();
         List<Endpoint> readEndpoints = settings.variation().readEndpoints();
         for (int index = 0; index < settings.endpoints().size(); index++) {
@@ -116,23 +127,25 @@ public final class LoadGenerator {
             var connector = new Connector(settings.endpoints().get(index), applicationName);
             var readConnector =
                     readEndpoints.isEmpty() ? connector : new Connector(readEndpoints.get(index), applicationName);
-            startPools(run, client, readConnector, RequestStream.describeReads(settings));
-            RequestStream.listUpdateStreams(settings).forEach(stream -> startPools(run, client, connector, stream));
+            startPools(run, client, readConnector, RequestStream.describeReads(settings), readLoops);
+            RequestStream.listUpdateStreams(settings)
+                    .forEach(stream -> startPools(run, client, connector, stream, updateLoops));
         }
     }
 
     /** Splits the rate and the connections among the loops. The sum of their Poisson arrivals is again Poisson. */
-    private void startPools(Run run, SiteClient client, Connector connector, RequestStream stream) {
-        int poolCount = stream.rate() == 0 ? 0 : Math.clamp(stream.connectionCount() / MIN_POOL_SIZE, 1, loops.size());
+    private void startPools(
+            Run run, SiteClient client, Connector connector, RequestStream stream, List<EventLoop> streamLoops) {
+        int poolCount =
+                stream.rate() == 0 ? 0 : Math.clamp(stream.connectionCount() / MIN_POOL_SIZE, 1, streamLoops.size());
         for (int poolIndex = 0; poolIndex < poolCount; poolIndex++) {
-            EventLoop loop = loops.get(loopByPool.size() % loops.size());
+            EventLoop loop = streamLoops.get(Math.floorMod(client.site * poolCount + poolIndex, streamLoops.size()));
             var schedule = new ArrivalSchedule(stream.rate() / poolCount, stream.burst(), settings);
             var pool = new WorkerPool(run, client, connector, schedule, stream);
             loopByPool.put(pool, loop);
             for (int index = poolIndex; index < stream.connectionCount(); index += poolCount) {
                 run.connectingWorkerCount.incrementAndGet();
-                var worker = new Worker(run, pool, loop);
-                workerThreads.add(stream.isReadOnly() ? loop.startLowPriorityThread(worker) : loop.startThread(worker));
+                workerThreads.add(loop.startThread(new Worker(run, pool, loop)));
             }
         }
     }

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * The requests of one site that share connections.
  *
  * @param rate in requests a second; may be 0
- * @param isReadOnly if so, a backlog of its requests yields to updates, and an arrival takes the most recently used
+ * @param isReadOnly if so, it shares no event loop with updates, and an arrival takes the most recently used
  *     connection, which is in the CPU's cache. Updates rotate instead, because they learn of a broken connection at the
  *     cost of an unknown outcome, and should not learn it late
  */

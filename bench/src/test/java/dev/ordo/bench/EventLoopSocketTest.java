@@ -24,7 +24,7 @@ class EventLoopSocketTest {
 
     @BeforeEach
     void connect() throws Exception {
-        loop = new EventLoop("test");
+        loop = new EventLoop("test", 100_000);
         client = new EventLoopSocket();
         try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             client.connect(listener.getLocalSocketAddress());

@@ -208,7 +208,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         boolean isTurnOver = wasDeferred
                 ? handledMessageCount > 0 && eventLoop.isSliceOver()
                 : eventLoop.hasDeferredTasks() || eventLoop.isSliceOver();
-        return isTurnOver && (handledMessageCount >= MIN_BATCH_MESSAGES || MessageDispatcher.startsQuery(reader, session));
+        return isTurnOver
+                && (handledMessageCount >= MIN_BATCH_MESSAGES || MessageDispatcher.startsQuery(reader, session));
     }
 
     private void awaitInput() {

@@ -77,7 +77,8 @@ class EventLoopSchedulingTest {
         try (WireClient loader = connect();
                 WireClient updater = connect()) {
             updater.queryRows("CREATE TABLE events (source text, occurred_at timestamptz)");
-            loader.parse("s", "INSERT INTO events SELECT 'batch', max(clock_timestamp()) FROM generate_series(1, 300)").sync();
+            loader.parse("s", "INSERT INTO events SELECT 'batch', max(clock_timestamp()) FROM generate_series(1, 300)")
+                    .sync();
             acceptPermit.acquire();
             try (var _ = new WireClient(server.getAddress())) {
                 await().until(acceptPermit::hasQueuedThreads);
@@ -85,7 +86,8 @@ class EventLoopSchedulingTest {
                     loader.bind("", "s").execute("", 0);
                 }
                 loader.add('S').send();
-                updater.add('Q', "INSERT INTO events VALUES ('single', clock_timestamp())").send();
+                updater.add('Q', "INSERT INTO events VALUES ('single', clock_timestamp())")
+                        .send();
             } finally {
                 acceptPermit.release();
             }
