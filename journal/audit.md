@@ -12,7 +12,8 @@ failed before it, unless its row says otherwise.
 | Serializability | `statemachine`, `session`, `session.client`, `sql`, `sql.executor`; parts of the planner and of PL/pgSQL | The traps of the design; PostgreSQL's documented behavior |
 | Protocol and secrets | `pgwire`, `transport`, `server.status`, `sql.catalog`, `sql.ddl` | pgjdbc's source, for the retry after a changed result type. The other assumptions about the protocol, libpq, Netty and fsync were judged from knowledge of them, not from their sources |
 
-The [second audit](#second-audit) read the parser, the planner and the COPY formats, and those sources.
+The [second audit](#second-audit) read the parser, the planner and the COPY formats, and those sources. The [third](#third-audit)
+covers the additions of 0.2.0.
 
 ## Faults found
 
@@ -136,3 +137,71 @@ and plans are cached by version. `ReplayVersionTest` runs the same statements un
 - In the transaction that creates or restarts a sequence, a rollback to a savepoint takes values back, unlike in PostgreSQL.
 - `Execution` and `SessionValueContext` share two delegating getters, and `ImportContext` and `TestDatabase` three that
   return constants. They are an interface's methods, with no logic to share.
+
+# Third audit
+
+Release 0.2.0 commits many transactions that 0.1.0 aborted: beside DDL, after a filtered scan, on a snapshot that has moved
+forward. Each rule has tests of its own, but the faults lie in their combinations.
+
+## A serial oracle
+
+`SerialEquivalenceTest` interleaves random queries, updates, migrations and online schema changes at four sites. It then runs
+the committed transactions one by one, in commit order, on a fresh database, and compares their results and the final state of
+every site. A new rule of certification needs only a line in `RandomStatements`. `-Dserial.seedCount` sets the length of a run.
+
+It found one of the faults below. The other faults of certification were found by reading, and need a coincidence that its
+statements did not produce.
+
+## What was checked
+
+| Subject | Method | Result |
+| --- | --- | --- |
+| Certification, replay, filtered scans, snapshot advance, escrow columns, DDL beside writers, advisory locks, request ids | Read; 470 seeds of the serial oracle, 120 of them with each replay's charged cost added to the digest | Five faults. The costs were equal at all sites |
+| Skipping an entry | Read, with the history of its case in `ApplyPipelineTest` | No fault. The case kept all of its assertions when it changed, and gained one |
+| The Java reader of table files | RocksDB's source, at 11.14 instead of our 11.8: zeroed sequence numbers and range tombstones, ingested files, the order of live files, the flags of a block's footer, deletion under a reader, checksums | No fault |
+| Value compression | A round trip of 53,400 random values under 178 models | No fault |
+| Replicas, archive, restore, backup, state transfer, the change stream and its privileges, staged writes, timestamp order | Read | Three faults |
+| A restart after a failed fsync | Each caller of fsync, given that Linux keeps the lost pages readable and marks them clean | Two of those three. The log already writes its unsynced tail again |
+| pgjdbc | Its source of December 2026: preparing again after an error, choosing a primary, command tags, parameter status | No fault |
+| The extended protocol | PostgreSQL 15, on over 1,100 random message sequences | Differences in error codes and their timing |
+| Adaptive plans | PostgreSQL 15, on 17,000 random queries over skewed tables | No wrong result. Two exceeded a timeout of 3 s |
+| Triggers and deferrable keys | PostgreSQL 15, on 14,000 random statements | Two faults |
+| Cursors whose functions write, with savepoints | PostgreSQL 15, on 9,582 random statements | No difference |
+| Spilled sorts and aggregates | PostgreSQL 15, on 21 queries over 400,000 rows, with keys that are equal in different representations | No difference |
+| Moving a session to another event loop | `netty-transport` 4.2.21: cached executors, pending reads and writes, a close without a registration | No fault |
+
+Not checked again: libpq's source, and the rest of Netty's.
+
+These fault scenarios ran as three sites of real processes, at 100 updates/s on a shared and busy machine. Each passed all
+checks at its first run.
+
+| Scenarios | Attempts | Longest stall, ms | Longest answer, ms |
+| --- | --- | --- | --- |
+| `full-disk`, `stalled-disk`, `schema-change-full-disk` | 17,121 | 180 | 1,687 |
+| `rejoin-kill-all`, `rejoin-pause-joiner`, `rejoin-kill-joiner`, `pause-minority`, `overload` | 77,095 | 192 | 1,472 |
+| With three replicas and a consumer of the change stream: `replica-kill`, `replica-kill-upstream`, `replica-pause-upstream`, `replica-pause`, `replica-wipe`, `isolate-minority`, `kill-all` | 133,894 | 932 | 1,471 |
+
+## Faults found
+
+Only the fault of the state transfer is in 0.1.0.
+
+| Effect | Reproduction | Cause | Fix |
+| --- | --- | --- | --- |
+| Not serializable | `DROP ... IF EXISTS` committed after another site had created the object | DDL that changes nothing left no read of the catalog | It records one |
+| Wrong rows | A read-only transaction waited for an advisory lock whose holder rewrote a table, and then counted no rows in it | The snapshot moved forward, but the plan stayed | A change of the catalog causes a new execution, or 40001 |
+| Wrong rows | A query of the catalog before the lock stayed valid after the holder's DDL | The move of the snapshot ignored reads of the catalog | The same |
+| An index lacks a row | A migration builds an index and inserts a key that another site inserts and deletes meanwhile | Catching up with the changed keys dropped the migration's own entry | The migration's version of a row takes precedence |
+| A replay misses rows | A routine runs one filtered statement twice, with different arguments | The second execution counted as the outermost scan too | Only the first does |
+| A restore lacks commits | `--to-time`, when one site's clock was fast | The restore ended at the first later timestamp | [`TimeSearch`](../docs/archive.md) compares the sites' clocks. It has a unit test only |
+| A damaged archive | The archiver restarts after a failed fsync | It synced the same clean pages again | It writes the last segment again. No test, because lost pages cannot be injected |
+| A damaged store | An fsync fails during a state transfer | It was retried like a network error, and the checksums read the page cache | The download ends. No test, for the same reason |
+| All sites stop | An internal error of the executor, in a predicate read or a migration's new constraint | Only replay caught such errors | They end that transaction. No test, because no such error is known |
+| A trigger does not fire | `UPDATE OF` a generated column | Only assigned columns counted as updated | Generated columns count with their sources |
+| Wrong value | `pg_trigger_depth()` under a cascading foreign key | Actions did not count as triggers | They count |
+
+## Left as it is
+
+- An `UPDATE` or `DELETE` of no rows succeeds in a read-only transaction. PostgreSQL raises 25006.
+- `ON CONFLICT DO UPDATE` updates a row that the statement's own trigger has changed. PostgreSQL raises 21000.
+- `TRUNCATE` and `ALTER TABLE` succeed under the transaction's open cursor, which keeps its rows. PostgreSQL raises 55006.
+- `ordo_set_replay(false)` does not keep certification from evaluating the conditions of predicate reads and new constraints.
