@@ -30,6 +30,7 @@ public final class LocalEngine implements AutoCloseable {
     private final Engine engine;
     private long lastSeqno = 1;
     private long lastCounter;
+    private volatile boolean hasCaughtUp = true;
 
     private LocalEngine(String password) {
         MemoryStore store = new MemoryStore();
@@ -48,6 +49,10 @@ public final class LocalEngine implements AutoCloseable {
         LocalEngine local = new LocalEngine(password);
         local.engine.start();
         return local;
+    }
+
+    public void setCaughtUp(boolean hasCaughtUp) {
+        this.hasCaughtUp = hasCaughtUp;
     }
 
     public Engine getEngine() {
@@ -113,6 +118,11 @@ public final class LocalEngine implements AutoCloseable {
         @Override
         public boolean hasMajority() {
             return true;
+        }
+
+        @Override
+        public boolean hasCaughtUp() {
+            return hasCaughtUp;
         }
 
         @Override
