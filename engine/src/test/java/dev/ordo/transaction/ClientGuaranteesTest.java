@@ -227,7 +227,8 @@ class ClientGuaranteesTest {
         cluster.runFor(Duration.ofSeconds(5));
         TestClient reader = cluster.connect(2);
 
-        assertThat(measure(() -> assertThat(catchError(() -> reader.run(READ)).code()).isEqualTo("57P03")))
+        assertThat(measure(() ->
+                        assertThat(catchError(() -> reader.run(READ)).code()).isEqualTo("57P03")))
                 .isBetween(Duration.ofSeconds(2), Duration.ofSeconds(3));
         cluster.schedule(Duration.ofSeconds(1).toNanos(), () -> cluster.getSite(2).isWithoutSequencer = false);
         assertThat(reader.run(READ)).containsExactly("0");

@@ -7,32 +7,37 @@ import dev.ordo.server.status.StatusJson;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.storage.StoreFiles;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.stream.Stream;
 
 /**
- * Initializes the large libraries on threads of their own, while the starting thread syncs the site's files. Two threads
- * can deadlock in the class initializers of one library, so the starting thread waits before it uses one. See
- * journal/cold-start.md.
+ * Initializes the large libraries on threads of their own, while the starting thread opens the site's files. Two threads can
+ * deadlock in the class initializers of one library, so the starting thread waits before it uses one. Failures are discarded,
+ * since they recur at that use. See journal/cold-start.md.
  */
 final class LibraryPreloader {
-    private final List<Thread> threads;
+    private final Thread storageThread = startThread(Executors.callable(StoreFiles::loadNativeCode));
+    private final List<Thread> otherThreads = new ArrayList<>(List.of(
+            startThread(() -> new SqlEngine(SiteObjects.NONE)),
+            startThread(() -> StatusJson.encode(SiteStatus.createStarting(0, "")))));
 
-    /** Starts the threads. They discard failures, which recur when the site uses the library. */
-    LibraryPreloader(SiteConfiguration configuration) {
-        threads = Stream.<Callable<?>>of(
-                        configuration::loadPeerSecurity,
-                        Executors.callable(StoreFiles::loadNativeCode),
-                        () -> new SqlEngine(SiteObjects.NONE),
-                        () -> StatusJson.encode(SiteStatus.createStarting(configuration.getSiteId(), "")))
-                .map(task -> Thread.ofPlatform().name("ordo-preload").daemon().start(new FutureTask<>(task)))
-                .toList();
+    /** Must not overlap with the start of the admin port, which may use TLS. */
+    void preloadTls(SiteConfiguration configuration) {
+        otherThreads.add(startThread(configuration::loadPeerSecurity));
     }
 
-    void awaitLibraries() {
-        threads.forEach(Uninterruptibles::joinUninterruptibly);
+    void awaitStorage() {
+        Uninterruptibles.joinUninterruptibly(storageThread);
+    }
+
+    void awaitOtherLibraries() {
+        otherThreads.forEach(Uninterruptibles::joinUninterruptibly);
+    }
+
+    private static Thread startThread(Callable<?> task) {
+        return Thread.ofPlatform().name("ordo-preload").daemon().start(new FutureTask<>(task));
     }
 }

@@ -78,6 +78,7 @@ final class Site implements Node, SiteMonitor.Source {
     Site(
             SiteConfiguration configuration,
             DataDirectory directory,
+            LibraryPreloader preloader,
             SiteMetrics metrics,
             SiteThreads threads,
             Consumer<String> restartRequester,
@@ -97,6 +98,7 @@ final class Site implements Node, SiteMonitor.Source {
 
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(watermark::close);
+        preloader.awaitOtherLibraries();
         protocolThread = new ProtocolThread(threads);
         closer.register(protocolThread::close);
         network = new PeerNetwork(configuration, protocolThread);

@@ -33,6 +33,7 @@ public final class SiteServer implements AutoCloseable {
     private static final long MIN_FREE_BYTES = 128 << 20;
     private static final Duration STORE_RETRY_DELAY = Duration.ofSeconds(2);
 
+    private final LibraryPreloader preloader = new LibraryPreloader();
     private final SiteConfiguration configuration;
     private final DataDirectory directory;
     private final SiteMetrics metrics = new SiteMetrics(this::getStatus);
@@ -58,9 +59,9 @@ public final class SiteServer implements AutoCloseable {
         SiteServer server = new SiteServer(configuration);
         try {
             server.startAdminServer();
-            LibraryPreloader preloader = new LibraryPreloader(configuration);
+            server.preloader.preloadTls(configuration);
             server.directory.syncSiteFiles(configuration);
-            preloader.awaitLibraries();
+            server.preloader.awaitStorage();
             server.startSite();
         } catch (IOException | RuntimeException exception) {
             server.close();
@@ -108,9 +109,11 @@ public final class SiteServer implements AutoCloseable {
     }
 
     private Node createNode() throws IOException {
-        return configuration.getLocalSite().isReplica()
-                ? new Replica(configuration, directory, metrics, threads, this::requestRestart, siteCloser)
-                : new Site(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
+        if (configuration.getLocalSite().isReplica()) {
+            preloader.awaitOtherLibraries();
+            return new Replica(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
+        }
+        return new Site(configuration, directory, preloader, metrics, threads, this::requestRestart, siteCloser);
     }
 
     private void requestRestart(String reason) {

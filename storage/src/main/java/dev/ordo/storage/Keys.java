@@ -53,7 +53,11 @@ final class Keys {
 
     /** As {@link #readWord(byte[], int)}, for a stored key of which {@code length} bytes remain at {@code offset}. */
     static long readWord(MemorySegment memory, long offset, int length) {
-        long word = memory.get(STORED_WORD, offset);
+        return truncateWord(memory.get(STORED_WORD, offset), length);
+    }
+
+    /** Clears all but the first {@code length} bytes of {@code word}. */
+    static long truncateWord(long word, int length) {
         return length >= Long.BYTES ? word : word & ~(-1L >>> (length * Byte.SIZE));
     }
 

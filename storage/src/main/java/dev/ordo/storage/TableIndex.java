@@ -6,7 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * A table file's index block, in native memory. For each data block it has a separator, which is at or above the block's
@@ -47,26 +46,49 @@ final class TableIndex implements AutoCloseable {
         this.leafStartIndex = tree.byteSize() / Long.BYTES - 2L * blockCount;
     }
 
+    /** A start runs this for millions of blocks before it is optimized, and until then a memory segment is slow to read. */
     private long[] buildTree() {
-        LongStream.Builder elements = LongStream.builder();
-        for (int level = rootLevel; level >= 0; level--) {
+        byte[] entries = memory.toArray(JAVA_BYTE);
+        int leafIndex = 0;
+        for (int level = rootLevel; level > 0; level--) {
+            leafIndex += blockCount >>> (level * FAN_OUT_BITS);
+        }
+        long[] elements = new long[leafIndex + 2 * blockCount];
+        ArrayReader reader = new ArrayReader(entries);
+        for (int index = leafIndex; index < elements.length; index += 2) {
+            reader.offset++; // The shared length.
+            int length = (int) reader.readVarLong();
+            elements[index] = Keys.truncateWord(
+                    Keys.readWord(entries, reader.offset + prefix.length), length - tagBytes - prefix.length);
+            reader.offset += length;
+            long blockOffset = reader.readVarLong();
+            long sizeBytes = reader.readVarLong();
+            elements[index + 1] = sizeBytes >>> SIZE_BITS == 0 ? blockOffset << SIZE_BITS | sizeBytes : 0;
+        }
+        for (int level = rootLevel, count = 0; level > 0; level--) {
             int interval = 1 << (level * FAN_OUT_BITS);
             for (int index = interval - 1; index < blockCount; index += interval) {
-                SegmentReader entry = openEntry(index);
-                long length = entry.readVarLong();
-                int suffixLength = (int) length - tagBytes - prefix.length;
-                elements.add(Keys.readWord(memory, entry.getOffset() + prefix.length, suffixLength));
-                if (level == 0) {
-                    entry.skipBytes(length);
-                    BlockFile.Handle handle = entry.readHandle();
-                    elements.add(
-                            handle.sizeBytes() >>> SIZE_BITS == 0
-                                    ? handle.offset() << SIZE_BITS | handle.sizeBytes()
-                                    : 0);
-                }
+                elements[count++] = elements[leafIndex + 2 * index];
             }
         }
-        return elements.build().toArray();
+        return elements;
+    }
+
+    private static final class ArrayReader {
+        private final byte[] bytes;
+        int offset;
+
+        ArrayReader(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        long readVarLong() {
+            long value = 0;
+            for (int shift = 0; shift == 0 || bytes[offset - 1] < 0; shift += 7) {
+                value |= (bytes[offset++] & 0x7FL) << shift;
+            }
+            return value;
+        }
     }
 
     private byte[] findPrefix() {
