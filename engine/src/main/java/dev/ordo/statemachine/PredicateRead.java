@@ -1,14 +1,12 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
@@ -26,16 +24,6 @@ import org.jspecify.annotations.Nullable;
 public record PredicateRead(Invocation invocation, long validatedSeqno) {
     private static final long ROW_COST = 1000;
     private static final long BYTE_COST = 4;
-
-    /** Ends an execution where its filtered scan opens. */
-    private static final class FilterFoundException extends RuntimeException {
-        final transient RowFilter filter;
-
-        FilterFoundException(RowFilter filter) {
-            super(null, null, false, false);
-            this.filter = filter;
-        }
-    }
 
     /** Returns null, or the conflict with a row of state, which has the catalog of the snapshot. */
     @Nullable
@@ -68,30 +56,21 @@ public record PredicateRead(Invocation invocation, long validatedSeqno) {
         }
     }
 
-    /** Executes the statement as replay would, until its filtered scan opens. It must read no table before that. */
+    /** Plans the statement as replay would. */
     RowFilter bindFilter(SqlEngine sqlEngine, StoreReader state, ReplayContext context) {
-        BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING) {
-            @Override
-            public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
-                throw new FilterFoundException(filter);
-            }
-        };
+        BufferedTransaction transaction = new BufferedTransaction(state, ReadMode.BLOCKING);
         StatementDefinition.Fields fields =
                 Objects.requireNonNull(invocation.inlineDefinition()).getFields();
         context.beginStatement(fields, invocation.capturedValues());
-        context.limitRows(1); // The charge for opening the scan.
+
         PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
         fields.checkTypesOf(statement);
-        try (StatementResult result =
-                sqlEngine.executeDml(statement, invocation.decodeParameters(statement), transaction, context)) {
-            result.nextRow();
+        RowFilter filter =
+                sqlEngine.bindRowFilter(statement, invocation.decodeParameters(statement), transaction, context);
+        if (filter == null) {
             throw new ReplayContext.Abort("the statement does not begin with a filtered scan");
-        } catch (FilterFoundException e) {
-            return e.filter;
-        } finally {
-            transaction.closeCursors(0);
-            context.limitRows(Replayer.MAX_ROW_COUNT);
         }
+        return filter;
     }
 
     void encode(ByteWriter out) {

@@ -77,11 +77,6 @@ final class ReplayContext implements ExecutionContext {
         }
     }
 
-    /** Allows rowCount more rows. */
-    void limitRows(int rowCount) {
-        chargedRowCount = (long) Replayer.MAX_ROW_COUNT - rowCount;
-    }
-
     /** Returns the effects of the current statement. */
     SessionEffects getEffects() {
         return effects;

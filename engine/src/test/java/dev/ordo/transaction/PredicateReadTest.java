@@ -40,10 +40,11 @@ class PredicateReadTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            false | UPDATE holds SET state = 'expired'             | SELECT count(*) FROM holds WHERE state = 'expired'
-            true  | UPDATE holds SET state = 'expired'             | SELECT count(*) FROM holds WHERE state = 'expired'
-            true  | DELETE FROM holds                              | SELECT 12000 - count(*) FROM holds
-            false | CREATE TABLE expired AS SELECT * FROM holds    | SELECT count(*) FROM expired
+            false | UPDATE holds SET state = 'expired' %s | SELECT count(*) FROM holds WHERE state = 'expired'
+            true  | UPDATE holds SET state = 'expired' %s | SELECT count(*) FROM holds WHERE state = 'expired'
+            true  | DELETE FROM holds %s AND NOT EXISTS (SELECT FROM reports WHERE total = id) | SELECT 12000 - count(*) FROM holds
+            true  | WITH old AS (DELETE FROM holds %s RETURNING id) INSERT INTO reports SELECT id FROM old | SELECT count(*) FROM reports
+            false | CREATE TABLE expired AS SELECT * FROM holds %s | SELECT count(*) FROM expired
             """)
     void conflictsExactlyWithChangesOfItsMatches(boolean hasIndex, String statement, String countQuery) {
         if (hasIndex) {
@@ -56,13 +57,13 @@ class PredicateReadTest {
                     "UPDATE holds SET state = 'sold' WHERE id = " + id++,
                     "UPDATE holds SET expiry = 1 WHERE id = 7000 + " + id++,
                     "INSERT INTO holds VALUES (-" + id++ + ", 1)")) {
-                client.execute(statement + CONDITION);
+                client.execute(statement.formatted(CONDITION));
                 assertThat(catchError(() -> commitAfter(isInFlight, change)).code())
                         .as(change)
                         .isEqualTo("40001");
             }
         }
-        client.execute(statement + CONDITION);
+        client.execute(statement.formatted(CONDITION));
         seller.run("UPDATE holds SET state = 'sold' WHERE id = 9000");
         cluster.settle();
         commitAfter(

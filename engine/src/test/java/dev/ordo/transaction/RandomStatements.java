@@ -78,6 +78,9 @@ final class RandomStatements {
             UPDATE parents SET value = power(c.total, 1) FROM (SELECT count(*) AS total FROM carts WHERE price + 0 > #10) c WHERE id = #3
             SELECT to_char(count(*), '9999') FROM carts WHERE price >= 0 AND is_expired
             SELECT id, rank() OVER (ORDER BY id) FROM carts WHERE id > #20 AND price + 0 = #9 + 1
+            DELETE FROM carts WHERE price > #10 AND NOT EXISTS (SELECT FROM parents WHERE value = price)
+            WITH old AS (DELETE FROM carts WHERE is_expired RETURNING price) UPDATE parents SET value = (SELECT sum(price) FROM old) WHERE id = #3
+            WITH old AS (UPDATE carts SET price = 0 WHERE price > #10 RETURNING id) UPDATE carts SET is_expired = true WHERE id = #30
             CALL expire_carts(get_value(#3))
             DO $$ DECLARE bound int := (SELECT value FROM parents WHERE id = #3); BEGIN UPDATE carts SET price = 0 WHERE price > bound; END $$
             DO $$ DECLARE bound int; BEGIN SELECT value INTO bound FROM parents WHERE id = #3; DELETE FROM carts WHERE price > bound; END $$

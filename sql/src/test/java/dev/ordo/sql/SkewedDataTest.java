@@ -73,6 +73,9 @@ CREATE INDEX ON sales (sent)
                 "SELECT id FROM trips WHERE departure > now() + interval '100 years'",
                 "SELECT id FROM trips WHERE day > timestamp '2030-04-01 12:00' AND day <= timestamp '2030-04-03'",
                 "SELECT id FROM trips WHERE day = timestamptz '2030-04-01 00:00+00'",
+                "DELETE FROM trips WHERE id IN (SELECT id FROM trips WHERE id % 7 = 0 ORDER BY id LIMIT 50)",
+                "SELECT id FROM sales WHERE tenant = 0 AND (day < 5000 OR (day = 5000 AND id < 15002)) ORDER BY day DESC, id DESC LIMIT 9",
+                "SELECT id FROM sales WHERE day > 5003 OR (day = 5000 AND id > 15000) OR day >= NULL ORDER BY day, id LIMIT 9",
                 "UPDATE sales SET tags = tags || tags WHERE tenant = 0 AND code IN ('c20', 'c20001') RETURNING id, tags"
             })
     void readsFractionOfTable(String statement) {

@@ -21,7 +21,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.DeferrableKey;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
+import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.system.SystemRelations;
@@ -79,19 +81,17 @@ public final class SqlEngine {
         };
     }
 
-    /** Executes the result of {@link #findDml}, which must not be null. */
-    public StatementResult executeDml(
+    /** Returns the filter of the outermost scan of {@link #findDml}, or null if there is none. It reads no row. */
+    public @Nullable RowFilter bindRowFilter(
             PreparedSql statement,
             @Nullable Object[] parameters,
             KeyValueTransaction transaction,
             ExecutionContext context) {
-        if (!statement.isDdl()) {
-            return statement.execute(parameters, transaction, context);
-        }
         Execution execution = createExecution(transaction, context);
-        return createPlanner(execution)
-                .planDml(Objects.requireNonNull(findDml(statement)))
-                .execute(parameters, execution);
+        StatementPlan plan = statement.getStatement() instanceof DdlStatement.CreateTableAs create
+                ? createPlanner(execution).planDml(create.query())
+                : ((CachedStatement) statement).getPlan(execution);
+        return plan.bindRowFilter(parameters, execution);
     }
 
     /** Opens a query whose rows are computed one by one. It reads reader, and its volatile functions use transaction. */

@@ -5,6 +5,7 @@ import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.replay.ValueCosts;
@@ -124,8 +125,14 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
                 return templatePlan.openCursor(parseLiterals(execution), reader, execution);
             }
 
+            @Override
+            public @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
+                return templatePlan.bindRowFilter(parseLiterals(execution), execution);
+            }
+
             private @Nullable Object[] parseLiterals(Execution execution) {
                 @Nullable Object[] values = new Object[literals.size()];
+
                 for (int i = 0; i < values.length; i++) {
                     ValueCosts.chargeCast(literals.get(i), Types.TEXT, parameterTypes.get(i), execution);
                     values[i] = TextFormat.parse(parameterTypes.get(i), literals.get(i), execution);

@@ -4,6 +4,7 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -173,6 +174,14 @@ public record DmlPlan(
             frame.closeSpillFiles();
         }
         return rowCount;
+    }
+
+    @Override
+    public @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
+        TableScan scan = replayProfile.deniedConstruct() == null ? TableScan.findOutermost(root) : null;
+        return scan == null
+                ? null
+                : scan.bindFilter(new Frame(execution, execution.getTransaction(), parameters, new Object[slotCount]));
     }
 
     /** Returns the lines of EXPLAIN. */

@@ -498,11 +498,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
             return false;
         }
         isOutermostScanTaken = true;
-        Operator leaf = rootOperator;
-        while (!leaf.getInputs().isEmpty()) {
-            leaf = leaf.getInputs().getFirst();
-        }
-        return leaf == scan;
+        return TableScan.findOutermost(rootOperator) == scan;
     }
 
     @Override

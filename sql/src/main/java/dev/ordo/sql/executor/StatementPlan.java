@@ -3,6 +3,7 @@ package dev.ordo.sql.executor;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public interface StatementPlan {
     /** Returns the steps that the planner took. */
     default int getPlanningStepCount() {
         return 0;
+    }
+
+    /** Returns the filter of the outermost scan, or null if there is none. It reads no row. */
+    default @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
+        return null;
     }
 
     /** Starts the statement. One that may write has completed on return. */

@@ -6,6 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.keyspace.RowFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -101,6 +102,11 @@ final class StatementSnapshot extends ForwardingTransaction {
         return new MergingCursor(super.scanUnrecorded(start, end, reverse), start, end, reverse, false);
     }
 
+    @Override
+    public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
+        return new MergingCursor(delegate.scanFiltered(start, end, reverse, filter), start, end, reverse, true);
+    }
+
     private final class MergingCursor implements KeyValueCursor {
         private final KeyValueCursor current;
         private final NavigableMap<byte[], Original> range;
@@ -156,6 +162,14 @@ final class StatementSnapshot extends ForwardingTransaction {
         @Override
         public byte[] getValue() {
             return requireNonNull(value);
+        }
+
+        @Override
+        public void markMatch() {
+            // A row that only the originals have is one of the statement's writes, which replay reads anyway.
+            if (!hasLookahead && !isCurrentExhausted) {
+                current.markMatch();
+            }
         }
 
         @Override

@@ -8,9 +8,11 @@ import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.sql.replay.ValueCosts;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows of a table through its clustered or a secondary index. */
@@ -37,9 +39,9 @@ public final class TableScan implements Operator {
     public record Mode(boolean isPoint, boolean isReverse, boolean isRecorded) {}
 
     /**
-     * All that decides whether a stored row is returned.
+     * What a stored row must satisfy, whatever the other rows are.
      *
-     * @param conjuncts the index conditions and the filters
+     * @param conjuncts the index conditions and the {@link #countLocalFilters local filters}
      * @param columns the id, the type and the missing value of each column that they read
      */
     public record Condition(int storageId, List<Scalar> conjuncts, List<Column> columns) {}
@@ -49,7 +51,8 @@ public final class TableScan implements Operator {
     private final KeyRanges ranges;
     private final Output output;
     private final Mode mode;
-    private final Scalar[] filters;
+    private final Scalar[] localFilters;
+    private final Scalar[] otherFilters;
     private final boolean isSecondary;
     private final boolean isSingleRange;
     private final Condition condition;
@@ -69,13 +72,34 @@ public final class TableScan implements Operator {
         this.ranges = ranges;
         this.output = output;
         this.mode = mode;
-        this.filters = filters.toArray(new Scalar[0]);
+        this.localFilters = filters.subList(0, countLocalFilters(filters)).toArray(new Scalar[0]);
+        this.otherFilters = filters.subList(localFilters.length, filters.size()).toArray(new Scalar[0]);
         this.isSecondary = !Arrays.equals(tablePrefix, ranges.prefix());
         this.isSingleRange = ranges.isSingleRange();
         this.hasRowLocalFilter = isSingleRange
                 && output.rowDecoder != null
-                && !filters.isEmpty()
+                && localFilters.length > 0
                 && condition.conjuncts.stream().allMatch(TableScan::isRowLocal);
+    }
+
+    /** Returns the number of leading filters that depend on the row and the statement's inputs alone. */
+    public static int countLocalFilters(List<Scalar> filters) {
+        return (int) filters.stream().takeWhile(TableScan::isRowLocal).count();
+    }
+
+    /** Returns the scan that is the first leaf of root, so that no other row is in its scope, or null. */
+    static @Nullable TableScan findOutermost(Operator root) {
+        return root instanceof TableScan scan
+                ? scan
+                : root.getInputs().isEmpty()
+                        ? null
+                        : findOutermost(root.getInputs().getFirst());
+    }
+
+    /** Returns the filter that the scan would pass to {@link KeyValueTransaction#scanFiltered}, or null. */
+    @Nullable
+    RowFilter bindFilter(Frame frame) {
+        return hasRowLocalFilter ? new RangeCursor(frame, Collections.emptyIterator()) : null;
     }
 
     /** Returns whether expression depends on its slots and the statement's inputs alone. */
@@ -120,7 +144,7 @@ public final class TableScan implements Operator {
     private boolean readPoint(byte[] key, Frame frame) {
         frame.execution.chargeRows(1);
         byte[] value = read(key, frame);
-        return value != null && acceptEntry(key, value, frame);
+        return value != null && acceptEntry(key, value, null, frame);
     }
 
     private byte @Nullable [] read(byte[] key, Frame frame) {
@@ -128,10 +152,10 @@ public final class TableScan implements Operator {
     }
 
     /** Decodes an entry into the slots, and returns whether it passes the filters. */
-    private boolean acceptEntry(byte[] key, byte[] value, Frame frame) {
+    private boolean acceptEntry(byte[] key, byte[] value, @Nullable KeyValueCursor entries, Frame frame) {
         if (output.rowDecoder == null) {
             requireNonNull(output.entryDecoder).decode(key, frame.slots);
-            return frame.areAllTrue(filters);
+            return frame.areAllTrue(localFilters) && frame.areAllTrue(otherFilters);
         }
         byte[] rowKey = isSecondary ? IndexLayout.decodeRowKey(tablePrefix, key, value) : key;
         byte[] rowValue = isSecondary ? read(rowKey, frame) : value;
@@ -143,7 +167,13 @@ public final class TableScan implements Operator {
         if (output.keySlot >= 0) {
             frame.slots[output.keySlot] = rowKey;
         }
-        if (!frame.areAllTrue(filters)) {
+        if (!frame.areAllTrue(localFilters)) {
+            return false;
+        }
+        if (entries != null) {
+            entries.markMatch();
+        }
+        if (!frame.areAllTrue(otherFilters)) {
             return false;
         }
         if (output.matchDecoder != null) {
@@ -161,6 +191,8 @@ public final class TableScan implements Operator {
 
     @Override
     public String describe() {
+        Object[] filters = Stream.concat(Arrays.stream(localFilters), Arrays.stream(otherFilters))
+                .toArray();
         return description.get() + (filters.length == 0 ? "" : "\nFilter: " + Operators.joinAll(filters, " AND "));
     }
 
@@ -181,9 +213,7 @@ public final class TableScan implements Operator {
                 KeyValueCursor current = entries;
                 while (current != null && current.next()) {
                     frame.execution.chargeRows(1);
-                    if (acceptEntry(current.getKey(), current.getValue(), frame)) {
-                        current.markMatch();
-
+                    if (acceptEntry(current.getKey(), current.getValue(), current, frame)) {
                         return true;
                     }
                     offerPause();

@@ -1,6 +1,6 @@
 package dev.ordo.sql.keyspace;
 
-/** The whole condition of a scan, with the inputs of one execution. It depends on the row alone. */
+/** The part of a scan's condition that depends on the row alone, with the inputs of one execution. */
 public interface RowFilter {
     /** Returns a value that is equal for two filters only if they read the same index and, with equal inputs, accept the same rows. */
     Object getDefinition();

@@ -192,7 +192,9 @@ final class AccessPlanner {
     /** Plans lookups of the keys that the subquery of filter has, or returns null if they would cost over scanCost. */
     private @Nullable Plan planSemiJoin(Scalar filter, SemiJoin semiJoin, Request request, double scanCost) {
         Plan list = semiJoin.list().get();
-        if (list.cost() + list.rowCount() >= scanCost) {
+        // No condition passes a LIMIT, so a scan of the table would compute the same list.
+        double listCost = list.operator() instanceof Operators.Limit && binder.hasAdaptivePlans() ? 0 : list.cost();
+        if (listCost + list.rowCount() >= scanCost) {
             return null;
         }
         Quantified membership = (Quantified) semiJoin.membership().get();
@@ -205,7 +207,7 @@ final class AccessPlanner {
                 : new Plan(
                         lookups.operator(),
                         lookups.rowCount(),
-                        lookups.cost() + list.cost(),
+                        lookups.cost() + listCost,
                         lookups.isOrdered(),
                         lookups.isSingleRow());
     }

@@ -22,6 +22,7 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +174,7 @@ final class IndexPath {
 
     private void matchBounds(int keyIndex) {
         boolean hasBound = false;
+        List<Scalar> disjunctions = new ArrayList<>();
         for (Scalar filter : List.copyOf(residual)) {
             Comparison comparison = findComparison(filter, keyIndex);
             if (comparison != null
@@ -188,10 +190,16 @@ final class IndexPath {
                     && isKey(call.getOperand(0), keyIndex)) {
                 matchPattern(call.getOperand(1), keyIndex);
                 narrowingFilters.add(filter);
+            } else if (Construct.hasKind(filter, Construct.Kind.OR) && binder.hasAdaptivePlans()) {
+                disjunctions.add(filter);
             } else if (!matchTimeBound(filter, keyIndex)) {
                 hasBound |=
                         Construct.hasKind(filter, Construct.Kind.IS_NOT_NULL) && isKey(filter.getOperand(0), keyIndex);
             }
+        }
+        for (Scalar disjunction : disjunctions) {
+            matchCommonBound(disjunction, keyIndex, ">");
+            matchCommonBound(disjunction, keyIndex, "<");
         }
         rowCount *= lower != null && upper != null ? 0.01 : lower != null || upper != null ? 0.1 : 1;
         if (hasBound && lower == null) {
@@ -210,6 +218,31 @@ final class IndexPath {
             return true;
         }
         return false;
+    }
+
+    /** Sets the bound that all branches imply, as in a page's {@code a > $1 OR (a = $2 AND id > $3)}. */
+    private void matchCommonBound(Scalar disjunction, int keyIndex, String direction) {
+        List<Comparison> comparisons = new ArrayList<>();
+        for (Scalar branch : disjunction.getOperands()) {
+            Source.splitConjuncts(branch).stream()
+                    .map(conjunct -> findComparison(conjunct, keyIndex))
+                    .filter(Objects::nonNull)
+                    .filter(comparison -> comparison.operator().startsWith(direction)
+                            || comparison.operator().equals("="))
+                    .findFirst()
+                    .ifPresent(comparisons::add);
+        }
+        if (comparisons.size() == disjunction.getOperands().size()
+                && comparisons.stream()
+                        .anyMatch(comparison -> comparison.operator().startsWith(direction))) {
+            List<Scalar> values = comparisons.stream().map(Comparison::value).toList();
+            if (setBound(
+                    direction,
+                    List.of(Construct.createExtremum(keys.get(keyIndex).type(), values, direction.equals("<"))),
+                    true)) {
+                narrowingFilters.add(disjunction);
+            }
+        }
     }
 
     /** Bounds a date or timestamp key that filter casts to a wider type, as {@code expires_at < now()} does. */
@@ -367,14 +400,16 @@ final class IndexPath {
     }
 
     private TableScan.Condition createCondition() {
-        List<Column> columns = Source.collectSlots(request.filters())
+        List<Scalar> conjuncts = new ArrayList<>(request.filters());
+        residual.subList(TableScan.countLocalFilters(residual), residual.size()).forEach(conjuncts::remove);
+        List<Column> columns = Source.collectSlots(conjuncts)
                 .get(source.firstSlot, source.firstSlot + source.table.columns().size())
                 .stream()
                 .mapToObj(source.table.columns()::get)
                 .map(column -> Column.of(column.id(), "", column.type()).withMissingValue(column.missingValue()))
                 .toList();
         return new TableScan.Condition(
-                index == null ? source.table.storageId() : index.storageId(), request.filters(), columns);
+                index == null ? source.table.storageId() : index.storageId(), conjuncts, columns);
     }
 
     private TableScan.Output createOutput(int prefixLength, boolean isPoint, boolean needsKey) {
