@@ -12,13 +12,17 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.Store;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds the {@link CongestionController}, passes its window to the {@link Submitter}, and refuses updates before broadcast
- * while it reports an overload. Of the other sites' delays, that of the fastest majority counts, so a slow
- * minority throttles only its own clients, apart from {@link CatchUpHeadroom}.
+ * while it reports an overload. Other sites' delays count only if a majority has them, so a slow minority throttles only
+ * its own clients.
  */
 public final class AdmissionControl {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AdmissionControl.class);
+
     private static final long MAX_PENDING_BYTES = 64 << 20;
 
     /** The store's write pressure at which it counts as the target delay. */
@@ -43,9 +47,8 @@ public final class AdmissionControl {
     // The rest is used on the scheduler only.
     private final CongestionController controller;
     private final TrafficShare share;
-    private final CatchUpHeadroom headroom;
     private long intervalStartNanos;
-    private long lastRefusalCount;
+    private boolean isRefusing;
     private long minApplyDelayNanos = Long.MAX_VALUE;
     private long applyDelayNanos;
 
@@ -65,7 +68,6 @@ public final class AdmissionControl {
         this.intervalStartNanos = scheduler.getNanoTime();
         this.share = new TrafficShare(siteId);
         this.controller = new CongestionController(initialWindowBytes);
-        this.headroom = new CatchUpHeadroom(counters, (double) TARGET_DELAY_NANOS, intervalStartNanos);
         submitter.setWindowBytes(initialWindowBytes);
     }
 
@@ -110,16 +112,12 @@ public final class AdmissionControl {
     }
 
     public void tick(long nowNanos) {
-        long refusalCount = counters.overloadRefusals.sum();
-        if (refusalCount != lastRefusalCount) {
-            lastRefusalCount = refusalCount;
-            controller.handleRefusal(nowNanos);
-        }
         if (nowNanos - intervalStartNanos >= CongestionController.SAMPLE_INTERVAL_NANOS) {
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
-        if (controller.isOverloaded()) {
+        isRefusing = controller.isOverloaded() && (isRefusing || transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos) > TARGET_DELAY_NANOS / 4);
+        if (isRefusing) {
             limitBytes = controller.getWindowBytes() * 9 / 8;
             submitter.shedCommits(MAX_WAIT_NANOS, nowNanos);
         } else {
@@ -134,25 +132,21 @@ public final class AdmissionControl {
             progress.setLocalDelay(Math.max(applyDelayNanos, controller.getDelayNanos()), nowNanos);
             minApplyDelayNanos = Long.MAX_VALUE;
         }
-        long majorityDelayNanos = progress.getMajorityDelayNanos(nowNanos);
-        headroom.tick(majorityDelayNanos, nowNanos);
-        double shareRatio = share.takeRatio();
+        TrafficShare.Share currentShare = share.takeShare();
         Submitter.LatencySample latency = submitter.takeLatencySample();
-        if (latency == null) {
+        if (latency == null || !progress.hasCaughtUp()) {
             return;
         }
-        long slowestDelayNanos = (long)
-                headroom.limitDelayNanos(progress.getSlowestDelayNanos(nowNanos) - TARGET_DELAY_NANOS / 2, nowNanos);
-        controller.handleSample(
-                new CongestionController.Sample(
-                        latency,
-                        applyDelayNanos,
-                        Math.max(majorityDelayNanos, slowestDelayNanos),
-                        transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos),
-                        transactions.getPendingBytes(),
-                        shareRatio),
-                nowNanos);
+        CongestionController.Sample sample = new CongestionController.Sample(
+                latency,
+                applyDelayNanos,
+                progress.getMajorityDelayNanos(nowNanos),
+transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos),
+                progress.isPeerLagging(nowNanos),
+                currentShare);
+        controller.handleSample(sample, nowNanos);
         submitter.setWindowBytes(controller.getWindowBytes());
+        LOGGER.debug("{}: windowBytes={}, isOverloaded={}", sample, controller.getWindowBytes(), controller.isOverloaded());
     }
 
     private void checkLoad(long pendingBytes) {

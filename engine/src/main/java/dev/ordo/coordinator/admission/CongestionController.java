@@ -2,44 +2,43 @@ package dev.ordo.coordinator.admission;
 
 import static dev.ordo.coordinator.Timeouts.TARGET_DELAY_NANOS;
 
-import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Submitter.LatencySample;
 
 /**
  * Samples in, window out. The window is the size that a site may have in flight. By Little's law, it is scaled so that the
- * queueing delay at the bottleneck, be that a link, a disk or an apply thread, approaches a target.
- *
- * <p>What exceeds the window waits at its site. That backlog is an overload only if it fails to shrink while the
- * bottleneck works at its capacity. A stalled order yields no samples, and so is never taken for one.
+ * queueing delay at the bottleneck, be that a link, a disk or an apply thread, approaches a target. No state limits the
+ * window for more than {@link #HEADROOM_NANOS} after the queue is gone. See journal/congestion-control.md.
  */
 final class CongestionController {
     /**
      * One interval in which payloads of this site completed.
      *
      * @param applyDelayNanos the queueing delay at this site's apply thread, which is measured directly
-     * @param peerDelayNanos the {@link #getDelayNanos} of the sites that this one must not outrun
-     * @param backlogWaitNanos how long the site's backlog has waited for the window
-     * @param pendingBytes the size of the backlog and of the transactions in flight
-     * @param shareRatio the site's rate over that of a typical busy site
+     * @param majorityDelayNanos the {@link #getDelayNanos} that a majority of all sites has reached
+     * @param backlogWaitNanos how long the site's present backlog has waited for the window
+     * @param isPeerLagging whether another site needs spare capacity to catch up
      */
     record Sample(
             LatencySample payloads,
             long applyDelayNanos,
-            long peerDelayNanos,
+            long majorityDelayNanos,
             long backlogWaitNanos,
-            long pendingBytes,
-            double shareRatio) {}
+            boolean isPeerLagging,
+            TrafficShare.Share share) {}
 
     static final long SAMPLE_INTERVAL_NANOS = TARGET_DELAY_NANOS / 2;
 
-    /** Latency up to this much above the base is not taken for queueing: a new sequencer or a relay can add it. */
-    private static final long LATENCY_TOLERANCE_NANOS = TARGET_DELAY_NANOS;
+    /** An interval that exceeds the previous one by this factor is a stall, which says nothing about the capacity. */
+    private static final int STALL_FACTOR = 2;
+
+    /** With a longer queueing delay, the bottleneck works at its capacity. */
+    private static final long SATURATION_NANOS = TARGET_DELAY_NANOS / 2;
+
+    /** An apply queue at one site is less severe than one at a majority, since refusals there remove only a part of it. */
+    private static final double LAG_WEIGHT = 0.6;
 
     /** Without a queue, the window is this multiple of what is in use, so it can double in each round trip. */
     private static final double GROWTH_FACTOR = 2;
-
-    /** How strongly a site's target delay depends on its share. */
-    private static final double SHARE_GAIN = 3;
 
     private static final int MIN_WINDOW_BYTES = 128;
 
@@ -49,50 +48,27 @@ final class CongestionController {
     /** The completion rate is averaged over several round trips. With a shorter average, the sites' windows oscillate. */
     private static final long RATE_PERIOD_NANOS = 5 * TARGET_DELAY_NANOS;
 
-    /** A backlog must shrink by 2% within this time of saturation. */
-    private static final long BACKLOG_PERIOD_NANOS = 5 * TARGET_DELAY_NANOS;
+    /** While a peer lags, an overloaded site keeps to {@link #HEADROOM_UTILIZATION} for this long after each queue. */
+    private static final long HEADROOM_NANOS = 10 * TARGET_DELAY_NANOS;
 
-    /** A backlog gets several such periods if its wait is shorter than this, or a stall has added to it. */
-    private static final long MAX_TRANSIENT_WAIT_NANOS = 4 * TARGET_DELAY_NANOS;
-
-    private static final int MAX_STANDING_PERIOD_COUNT = 3;
-
-    /** Slow links complete payloads in bursts, but a longer gap between samples is a stall. */
-    private static final long MAX_SAMPLE_GAP_NANOS = 3 * SAMPLE_INTERVAL_NANOS;
-
-    /** An overload ends after this long without a queue, or three times as long while the window is still too small. */
-    private static final long RECOVERY_NANOS = 5 * TARGET_DELAY_NANOS;
-
-    /** An overload never shows the true base, so a raised one is measured again after this long. */
-    private static final long RAISED_BASE_LIFETIME_NANOS = 20 * Timeouts.LEASE_NANOS;
+    private static final double HEADROOM_UTILIZATION = 0.8;
 
     private final long initialWindowBytes;
+    private final LinkDelayEstimator links = new LinkDelayEstimator();
+    private final OverloadDetector overload = new OverloadDetector();
     private long windowBytes;
-    private long baseLatencyNanos = Long.MAX_VALUE;
-    private long leastLatencyNanos = Long.MAX_VALUE;
-    private long baseRaisedNanos;
-
-    /** The latency that has stayed about the same in the latest samples, and their largest size in flight. */
-    private long plateauLatencyNanos;
-
-    private long plateauBytes;
-    private long probeStartNanos;
     private long localDelayNanos;
+    private long remainingHeadroomNanos;
 
     // Exponentially weighted sums over the samples since a queue appeared.
     private double rateBytes;
     private double rateMessageCount;
     private double rateNanos;
+
     private long sampleNanos;
 
-    private long saturationNanos;
-    private long linkQueueNanos;
-    private int standingPeriodCount;
-    private boolean hasStalledInPeriod;
-    private long firstPendingBytes;
-    private boolean isOverloaded;
-    private long saturatedNanos;
-    private long refusalNanos;
+    /** The time between the last two samples, without a stall. */
+    private long elapsedNanos = SAMPLE_INTERVAL_NANOS;
 
     /** initialWindowBytes is also the least window while there is no sign of congestion. */
     CongestionController(long initialWindowBytes) {
@@ -111,117 +87,88 @@ final class CongestionController {
 
     /** Returns whether updates beyond the window should be refused instead of queued. */
     boolean isOverloaded() {
-        return isOverloaded;
-    }
-
-    void handleRefusal(long nowNanos) {
-        refusalNanos = nowNanos;
+        return overload.isOverloaded();
     }
 
     void handleSample(Sample sample, long nowNanos) {
         LatencySample payloads = sample.payloads();
-        long latencyNanos = payloads.minLatencyNanos();
-        updateBaseLatency(payloads, sample.applyDelayNanos(), nowNanos);
-        updateRate(payloads, nowNanos);
-        long excessNanos = latencyNanos - baseLatencyNanos;
-        localDelayNanos = Math.max(excessNanos - LATENCY_TOLERANCE_NANOS, sample.applyDelayNanos());
-        // Shares converge only under a common signal, so a site's own latency counts only where it stands out.
-        long delayNanos = Math.max(
-                Math.max(sample.peerDelayNanos(), sample.applyDelayNanos()), localDelayNanos - TARGET_DELAY_NANOS / 2);
-        boolean hasQueue = Math.max(excessNanos, delayNanos) > TARGET_DELAY_NANOS / 4;
-        boolean isSaturated = delayNanos > TARGET_DELAY_NANOS / 2;
-        if (!hasQueue && sample.backlogWaitNanos() < TARGET_DELAY_NANOS / 4) {
-            standingPeriodCount = 0;
-        }
-        detectOverload(sample, isSaturated, nowNanos);
-
-        double nextBytes;
-        if (isSaturated || (isOverloaded && hasQueue)) {
-            // The order passes one site's queue on to all. A site that sends less than others is probably not its
-            // cause.
-            double targetNanos = TARGET_DELAY_NANOS * Math.clamp(1 + SHARE_GAIN * (1 - sample.shareRatio()), 0.4, 2);
-            double gain = 1
-                    + (targetNanos - delayNanos)
-                            / Math.max(latencyNanos, baseLatencyNanos + Math.max(delayNanos, TARGET_DELAY_NANOS));
-            double scaledBytes = gain
-                    * Math.min(latencyNanos * rateBytes / rateNanos, (double)
-                            Math.max(payloads.maxInFlightBytes(), windowBytes));
-            // The increment favors small windows.
-            nextBytes = scaledBytes + Math.sqrt(scaledBytes * rateBytes / rateMessageCount) / 2;
-        } else {
-            double allowedNanos = (double) (baseLatencyNanos + LATENCY_TOLERANCE_NANOS + TARGET_DELAY_NANOS * 3 / 2);
-            double gain = hasQueue ? Math.min(GROWTH_FACTOR, allowedNanos / Math.max(1, latencyNanos)) : GROWTH_FACTOR;
-            nextBytes = Math.max(gain * payloads.maxInFlightBytes(), windowBytes * UNUSED_WINDOW_DECAY);
-            if (!isOverloaded) {
-                nextBytes = Math.max(nextBytes, (double) initialWindowBytes);
-            }
-            rateNanos = 0; // The rate was the load's or the window's, and not the bottleneck's.
-        }
-        windowBytes = Math.max((long) nextBytes, MIN_WINDOW_BYTES);
+        elapsedNanos = Math.clamp(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS, STALL_FACTOR * elapsedNanos);
+        long stallNanos = nowNanos - sampleNanos - elapsedNanos;
         sampleNanos = nowNanos;
+        long linkDelayNanos = links.estimateDelayNanos(payloads, sample.applyDelayNanos(), windowBytes, nowNanos);
+        localDelayNanos = linkDelayNanos + sample.applyDelayNanos();
+        long queueDelayNanos = Math.max(payloads.minLatencyNanos() - links.getBaseLatencyNanos(), sample.majorityDelayNanos());
+        long responseDelayNanos = payloads.maxWaitNanos() + queueDelayNanos;
+        if (stallNanos > 0 && !isOverloaded()) {
+            overload.handleStall(responseDelayNanos, stallNanos + elapsedNanos);
+            return;
+        }
+        // Shares converge only under a common signal, so a site's own links count only where they stand out. Of its own
+        // apply queue, it can remove only its own updates.
+        long ownDelayNanos = Math.max(linkDelayNanos - SATURATION_NANOS, (long) (sample.applyDelayNanos() * sample.share().fraction()));
+        long delayNanos = Math.max(sample.majorityDelayNanos(), ownDelayNanos);
+        updateHeadroom(sample);
+        boolean hasQueue = queueDelayNanos > SATURATION_NANOS / 2;
+        updateRate(payloads, hasQueue);
+        overload.handleSample(responseDelayNanos, sample.backlogWaitNanos() + Math.max(delayNanos, (long) (sample.applyDelayNanos() * LAG_WEIGHT)), delayNanos > SATURATION_NANOS || remainingHeadroomNanos > 0, elapsedNanos);
+        double nextBytes = isOverloaded()
+                ? computeOverloadWindow(sample, delayNanos, hasQueue)
+                : computeNormalWindow(sample, linkDelayNanos);
+        windowBytes = Math.max((long) nextBytes, MIN_WINDOW_BYTES);
     }
 
-    private void updateRate(LatencySample payloads, long nowNanos) {
-        // Time before the first sample may have been a stall, which says nothing about the capacity.
-        long elapsedNanos = rateNanos == 0
-                ? Math.min(nowNanos - sampleNanos, baseLatencyNanos + TARGET_DELAY_NANOS)
-                : nowNanos - sampleNanos;
-        double weight = rateNanos == 0 ? 0 : (double) RATE_PERIOD_NANOS / (RATE_PERIOD_NANOS + elapsedNanos);
+    /** Before an overload, a site yields only slowly to a queue that its own updates do not pass. */
+    private double computeNormalWindow(Sample sample, long linkDelayNanos) {
+        long sharedDelayNanos = Math.min(sample.majorityDelayNanos(), localDelayNanos + TARGET_DELAY_NANOS * 3 / 2);
+        if (sharedDelayNanos > SATURATION_NANOS || (linkDelayNanos > 0 && overload.isCongested())) {
+            return scaleWindow(sample, Math.max(linkDelayNanos, sharedDelayNanos));
+        }
+        return Math.max(growWindow(sample), overload.isCongested() ? 0 : (double) initialWindowBytes);
+    }
+
+    private double computeOverloadWindow(Sample sample, long delayNanos, boolean hasQueue) {
+        if (remainingHeadroomNanos <= 0) {
+            return hasQueue ? scaleWindow(sample, delayNanos) : growWindow(sample);
+        }
+        return delayNanos > SATURATION_NANOS
+                ? Math.min(
+                        scaleWindow(sample, delayNanos),
+                        HEADROOM_UTILIZATION * links.getBaseLatencyNanos() * rateBytes / rateNanos)
+                : (double) windowBytes;
+    }
+
+    private double growWindow(Sample sample) {
+        return Math.max(GROWTH_FACTOR * sample.payloads().maxInFlightBytes(), windowBytes * UNUSED_WINDOW_DECAY);
+    }
+
+    private void updateHeadroom(Sample sample) {
+        if (!isOverloaded() || !sample.isPeerLagging()) {
+            remainingHeadroomNanos = 0;
+        } else if (sample.majorityDelayNanos() > SATURATION_NANOS) {
+            remainingHeadroomNanos = HEADROOM_NANOS;
+        } else {
+            remainingHeadroomNanos -= elapsedNanos;
+        }
+    }
+
+    private double scaleWindow(Sample sample, long delayNanos) {
+        long latencyNanos = sample.payloads().minLatencyNanos();
+        double targetNanos = TARGET_DELAY_NANOS * sample.share().targetFactor();
+        double gain = 1
+                + (targetNanos - delayNanos)
+                        / Math.max(latencyNanos, links.getBaseLatencyNanos() + Math.max(delayNanos, TARGET_DELAY_NANOS));
+        double usedBytes = Math.min(latencyNanos * rateBytes / rateNanos, (double)
+                Math.max(sample.payloads().maxInFlightBytes(), windowBytes));
+        // The increment favors small windows.
+        return gain * usedBytes + Math.sqrt(gain * usedBytes * rateBytes / rateMessageCount) / 2;
+    }
+
+    private void updateRate(LatencySample payloads, boolean hasQueue) {
+        // Without a queue, the rate is the load's or a growing window's, and changes faster than a bottleneck's.
+        long periodNanos = hasQueue ? RATE_PERIOD_NANOS : TARGET_DELAY_NANOS;
+        double weight = (double) periodNanos / (periodNanos + elapsedNanos);
         rateBytes = weight * rateBytes + (double) payloads.byteCount();
         rateMessageCount = weight * rateMessageCount + payloads.messageCount();
-        rateNanos = weight * rateNanos + (double) Math.max(elapsedNanos, SAMPLE_INTERVAL_NANOS);
-    }
-
-    /** A latency that stays the same while the size in flight falls to a quarter is distance, and not a queue. */
-    private void updateBaseLatency(LatencySample payloads, long applyDelayNanos, long nowNanos) {
-        long latencyNanos = payloads.minLatencyNanos();
-        long usedWindowBytes = Math.min(payloads.maxInFlightBytes(), windowBytes);
-        if (Math.abs(latencyNanos - plateauLatencyNanos) > plateauLatencyNanos / 8) {
-            plateauLatencyNanos = latencyNanos;
-            plateauBytes = usedWindowBytes;
-            probeStartNanos = nowNanos;
-        } else if (payloads.maxInFlightBytes()
-                > Math.max(plateauBytes / 4, payloads.byteCount() / payloads.messageCount())) {
-            plateauBytes = Math.max(plateauBytes, usedWindowBytes);
-            probeStartNanos = nowNanos;
-        } else if (nowNanos - probeStartNanos >= latencyNanos) {
-            long distanceNanos = Math.min(latencyNanos - applyDelayNanos, Timeouts.LEASE_NANOS / 2);
-            if (distanceNanos > baseLatencyNanos + LATENCY_TOLERANCE_NANOS + TARGET_DELAY_NANOS) {
-                baseLatencyNanos = distanceNanos;
-                baseRaisedNanos = nowNanos;
-            }
-        }
-        leastLatencyNanos = Math.min(leastLatencyNanos, latencyNanos);
-        boolean isBaseDoubtful = isOverloaded && nowNanos - baseRaisedNanos > RAISED_BASE_LIFETIME_NANOS;
-        baseLatencyNanos = isBaseDoubtful ? leastLatencyNanos : Math.min(baseLatencyNanos, latencyNanos);
-    }
-
-    private void detectOverload(Sample sample, boolean isSaturated, long nowNanos) {
-        if (isSaturated) {
-            saturatedNanos = nowNanos;
-        }
-        isOverloaded &= nowNanos - saturatedNanos < (nowNanos - refusalNanos < RECOVERY_NANOS ? 3 : 1) * RECOVERY_NANOS;
-        // A pause leaves its queue at the apply threads. One that stands on the links is congestion, and releases
-        // bursts.
-        boolean hasLinkQueue = sample.payloads().minLatencyNanos() - baseLatencyNanos - sample.applyDelayNanos()
-                > TARGET_DELAY_NANOS / 2;
-        if (sample.backlogWaitNanos() < TARGET_DELAY_NANOS / 4) {
-            saturationNanos = hasLinkQueue ? saturationNanos : 0;
-        } else if (isSaturated) {
-            if (saturationNanos > BACKLOG_PERIOD_NANOS) {
-                if (sample.pendingBytes() > firstPendingBytes - firstPendingBytes / 50) {
-                    isOverloaded |= ++standingPeriodCount >= MAX_STANDING_PERIOD_COUNT
-                            || linkQueueNanos > saturationNanos * 2 / 3
-                            || (sample.backlogWaitNanos() >= MAX_TRANSIENT_WAIT_NANOS && !hasStalledInPeriod);
-                }
-                saturationNanos = 0;
-            }
-            hasStalledInPeriod =
-                    (saturationNanos != 0 && hasStalledInPeriod) || nowNanos - sampleNanos > MAX_SAMPLE_GAP_NANOS;
-            firstPendingBytes = saturationNanos == 0 ? sample.pendingBytes() : firstPendingBytes;
-            long elapsedNanos = Math.min(nowNanos - sampleNanos, saturationNanos == 0 ? 1 : MAX_SAMPLE_GAP_NANOS);
-            linkQueueNanos = saturationNanos == 0 ? 0 : linkQueueNanos + (hasLinkQueue ? elapsedNanos : 0);
-            saturationNanos += elapsedNanos;
-        }
+        rateNanos = weight * rateNanos + (double) elapsedNanos;
     }
 }

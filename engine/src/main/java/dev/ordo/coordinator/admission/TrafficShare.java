@@ -4,7 +4,19 @@ import dev.ordo.statemachine.ReplicaTable;
 
 /** Compares this site's part of the recent order with that of the other busy sites. Runs on the scheduler. */
 final class TrafficShare {
+    /**
+     * A site's part of the order.
+     *
+     * @param fraction its messages over those of all sites
+     * @param targetFactor scales its target delay. The order passes one site's queue on to all, and a site that sends less
+     *     than others is probably not the cause
+     */
+    record Share(double fraction, double targetFactor) {}
+
     private static final double DECAY = 0.9;
+
+    /** How strongly a site's target delay depends on its share. */
+    private static final double SHARE_GAIN = 3;
 
     private final int siteId;
     private final double[] messageCountBySite = new double[ReplicaTable.MAX_REPLICA_ID + 1];
@@ -17,8 +29,8 @@ final class TrafficShare {
         messageCountBySite[originSiteId] += messageCount;
     }
 
-    /** Ends an interval. Returns this site's rate over the mean rate weighted by rate, in which idle sites do not count. */
-    double takeRatio() {
+    /** Ends an interval. */
+    Share takeShare() {
         double sum = 0;
         double squareSum = 0;
         for (int index = 0; index < messageCountBySite.length; index++) {
@@ -26,6 +38,11 @@ final class TrafficShare {
             sum += messageCountBySite[index];
             squareSum += messageCountBySite[index] * messageCountBySite[index];
         }
-        return sum < 1 ? 1 : messageCountBySite[siteId] * sum / squareSum;
+        if (sum < 1) {
+            return new Share(0, 1);
+        }
+        // This site's rate over the mean rate weighted by rate, in which idle sites do not count.
+        double ratio = messageCountBySite[siteId] * sum / squareSum;
+        return new Share(messageCountBySite[siteId] / sum, Math.clamp(1 + SHARE_GAIN * (1 - ratio), 0.4, 2));
     }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.coordinator.commit;
 
+import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,11 +28,8 @@ public final class SendQueue {
 
     /** Returns how long the message at index has waited, or 0 if the queue is shorter. */
     public long getWaitNanos(int index, long nowNanos) {
-        return submissions.stream()
-                .skip(index)
-                .mapToLong(submission -> nowNanos - submission.submitNanos)
-                .findFirst()
-                .orElse(0);
+        Submission submission = Iterators.get(submissions.iterator(), index, null);
+        return submission == null ? 0 : nowNanos - submission.submitNanos;
     }
 
     boolean isEmpty() {

@@ -48,14 +48,16 @@ public final class Submitter {
      * The payloads that were applied since the previous sample.
      *
      * @param minLatencyNanos the least time from sending to publication
+     * @param maxWaitNanos the longest wait in the queue of {@link TrafficClass#TRANSACTION} when one of them was sent
      * @param maxInFlightBytes the most that was in flight when one of them had been sent
      */
-    public record LatencySample(long minLatencyNanos, long maxInFlightBytes, long byteCount, int messageCount) {}
+    public record LatencySample(long minLatencyNanos, long maxWaitNanos, long maxInFlightBytes, long byteCount, int messageCount) {}
 
     private record Batch(
             long id,
             long epoch,
             long sentNanos,
+            long waitNanos,
             long transactionBytes,
             long bulkBytes,
             long inFlightBytes,
@@ -83,6 +85,7 @@ public final class Submitter {
     private volatile long lastFlushNanos;
     private volatile boolean isClosed;
     private long minLatencyNanos = Long.MAX_VALUE;
+    private long maxWaitNanos;
     private long maxInFlightBytes;
     private long completedBytes;
     private int completedCount;
@@ -150,8 +153,9 @@ public final class Submitter {
     public @Nullable LatencySample takeLatencySample() {
         LatencySample sample = minLatencyNanos == Long.MAX_VALUE
                 ? null
-                : new LatencySample(minLatencyNanos, maxInFlightBytes, completedBytes, completedCount);
+                : new LatencySample(minLatencyNanos, maxWaitNanos, maxInFlightBytes, completedBytes, completedCount);
         minLatencyNanos = Long.MAX_VALUE;
+        maxWaitNanos = 0;
         maxInFlightBytes = 0;
         completedBytes = 0;
         completedCount = 0;
@@ -204,9 +208,9 @@ public final class Submitter {
         }
     }
 
-    /** Rejects the commits of {@link TrafficClass#TRANSACTION} that have been queued for maxWaitNanos. */
-    public void shedCommits(long maxWaitNanos, long nowNanos) {
-        rejectMatching(transactionQueue, maxWaitNanos, submission -> submission.isCommit, nowNanos);
+    /** Rejects the commits of {@link TrafficClass#TRANSACTION} that have been queued for waitNanos. */
+    public void shedCommits(long waitNanos, long nowNanos) {
+        rejectMatching(transactionQueue, waitNanos, submission -> submission.isCommit, nowNanos);
     }
 
     /** Answers everything that is pending, and drops later messages. */
@@ -256,6 +260,7 @@ public final class Submitter {
         ByteWriter messages = new ByteWriter(2048);
         long transactionBytes = 0;
         long bulkBytes = 0;
+        long waitNanos = transactionQueue.getWaitNanos(0, lastFlushNanos);
         for (SendQueue queue = firstQueue;
                 queue != null && messages.size() < maxBatchBytes;
                 queue = findSendableQueue()) {
@@ -274,12 +279,13 @@ public final class Submitter {
         nextBatchId = batchId + 1;
         long inFlightBytes = transactionQueue.inFlightBytes.get() + bulkQueue.inFlightBytes.get();
         pendingBatches.add(
-                new Batch(batchId, epoch, lastFlushNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
+                new Batch(batchId, epoch, lastFlushNanos, waitNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
         cluster.submit(MessageCodec.encodeBatch(batchId, messages));
     }
 
     private void recordLatency(Batch batch) {
         minLatencyNanos = Math.min(minLatencyNanos, scheduler.getNanoTime() - batch.sentNanos());
+        maxWaitNanos = Math.max(maxWaitNanos, batch.waitNanos());
         maxInFlightBytes = Math.max(maxInFlightBytes, batch.inFlightBytes());
         completedBytes += batch.transactionBytes() + batch.bulkBytes();
         completedCount += batch.submissions().size();

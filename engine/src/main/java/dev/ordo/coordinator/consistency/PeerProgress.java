@@ -24,9 +24,6 @@ public final class PeerProgress {
     /** A site's delay is ignored when its last report is older than this. */
     private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** What a site reports before its first current lease: its queue stems from its downtime, not from the load. */
-    private static final long CATCHING_UP_DELAY_NANOS = -1;
-
     private final int siteId;
     private final BooleanSupplier isLeaseCurrent;
     private final Store store;
@@ -65,40 +62,38 @@ public final class PeerProgress {
         appliedSeqnoBySite.accumulateAndGet(peerSiteId, seqno, Math::max);
     }
 
-    /** Sets the delay that this site reports. */
+    /** Sets the delay that this site reports once it {@link #hasCaughtUp}. */
     public void setLocalDelay(long delayNanos, long nowNanos) {
         hasCaughtUp |= isLeaseCurrent.getAsBoolean();
-        delayNanosBySite[siteId] = hasCaughtUp ? delayNanos : CATCHING_UP_DELAY_NANOS;
+        delayNanosBySite[siteId] = hasCaughtUp ? delayNanos : 0;
         reportNanosBySite[siteId] = nowNanos;
     }
 
-    /**
-     * Returns the delay of the slowest site of the fastest majority of the sites that report. Failed sites do not count:
-     * otherwise four failures would hold the cluster to the pace of any survivor that lags. Nor do sites that are
-     * catching up after a start, which can be a majority after a power loss.
-     */
-    public long getMajorityDelayNanos(long nowNanos) {
-        long[] delaysNanos = cluster.getSites().stream()
-                .filter(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
-                .mapToLong(site -> delayNanosBySite[site.id()])
-                .filter(delayNanos -> delayNanos != CATCHING_UP_DELAY_NANOS)
-                .sorted()
-                .toArray();
-        return delaysNanos.length == 0 ? 0 : delaysNanos[delaysNanos.length / 2];
+    /** Returns whether the site has had a current lease. Until then, its queue stems from its downtime and not from the load. */
+    public boolean hasCaughtUp() {
+        return hasCaughtUp;
     }
 
     /**
-     * Returns the delay of the slowest site that is making progress. One whose log lags has no queue to report, and counts
-     * as late by {@link #MAX_REPORT_AGE_NANOS}.
+     * Returns the delay that a majority of all sites has reached; a silent site has none. The order advances only with a
+     * majority, so the sites that return from a partition with a backlog never form one.
      */
-    public long getSlowestDelayNanos(long nowNanos) {
+    public long getMajorityDelayNanos(long nowNanos) {
+        long[] delaysNanos = cluster.getSites().stream()
+                .mapToLong(site ->
+                        nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS ? delayNanosBySite[site.id()] : 0)
+                .sorted()
+                .toArray();
+        return delaysNanos.length == 0 ? 0 : delaysNanos[(delaysNanos.length - 1) / 2];
+    }
+
+    /** Returns whether a peer is making progress, but is behind this site by {@link #MAX_REPORT_AGE_NANOS}. */
+    public boolean isPeerLagging(long nowNanos) {
         long oldSeqno = reportedSeqnos.isEmpty() ? 0 : reportedSeqnos.element();
         return cluster.getSites().stream()
                 .filter(site -> site.id() != siteId && nowNanos - advanceNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
-                .mapToLong(site ->
-                        reportedSeqnoBySite[site.id()] < oldSeqno ? MAX_REPORT_AGE_NANOS : delayNanosBySite[site.id()])
-                .max()
-                .orElse(0);
+                .anyMatch(site ->
+                        reportedSeqnoBySite[site.id()] < oldSeqno);
     }
 
     void sendReport(int peerSiteId) {

@@ -14,7 +14,7 @@ class CongestionControllerTest {
     private static final long MILLISECOND = 1_000_000;
     private static final int MESSAGE_BYTES = 400;
 
-    private record InFlightMessage(long sentNanos, long completionNanos, long inFlightBytes) {}
+    private record InFlightMessage(long sentNanos, long waitNanos, long completionNanos, long inFlightBytes) {}
 
     private record Result(long completedCount, long refusedCount, long maxLatencyMillis) {}
 
@@ -24,9 +24,10 @@ class CongestionControllerTest {
     private long capacityPerSecond = 1_000_000;
     private long baseLatencyMillis = 100;
     private long peerDelayMillis;
+    private boolean isPeerLagging;
     private long bottleneckIdleNanos;
     private long nowNanos;
-    private LatencySample sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0);
+    private LatencySample sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0, 0);
 
     @ParameterizedTest
     @CsvSource({"1200, 100", "200, 100", "200, 2", "1200, 240"})
@@ -87,6 +88,21 @@ class CongestionControllerTest {
         assertThat(offerMessages(2, 1000).refusedCount()).isGreaterThan(1800);
     }
 
+    /** A relay is the bottleneck for some seconds, while another site copies the rows. */
+    @Test
+    void forgetsACapacityWhenItsQueueIsGone() {
+        isPeerLagging = true;
+        offerMessages(2, 1000);
+        capacityPerSecond = 300;
+        peerDelayMillis = 100;
+        assertThat(offerMessages(2, 5000).refusedCount()).isPositive();
+        capacityPerSecond = 1_000_000;
+        peerDelayMillis = 0;
+        offerMessages(2, 2000);
+
+        assertThat(offerMessages(2, 1000).refusedCount()).isZero();
+    }
+
     private Result offerMessages(int countPerMillisecond, long durationMillis) {
         long completedCount = 0;
         long refusedCount = 0;
@@ -99,12 +115,11 @@ class CongestionControllerTest {
             while (controller.isOverloaded() && nowNanos - backlog.element() > 50 * MILLISECOND) {
                 backlog.remove();
                 refusedCount++;
-                controller.handleRefusal(nowNanos);
             }
             while (!backlog.isEmpty() && (long) inFlight.size() * MESSAGE_BYTES < controller.getWindowBytes()) {
                 bottleneckIdleNanos = Math.max(bottleneckIdleNanos, nowNanos) + 1000 * MILLISECOND / capacityPerSecond;
                 long completionNanos = bottleneckIdleNanos + baseLatencyMillis * MILLISECOND;
-                inFlight.add(new InFlightMessage(nowNanos, completionNanos, (inFlight.size() + 1L) * MESSAGE_BYTES));
+                inFlight.add(new InFlightMessage(nowNanos, nowNanos - backlog.element(), completionNanos, (inFlight.size() + 1L) * MESSAGE_BYTES));
                 maxLatencyNanos = Math.max(maxLatencyNanos, completionNanos - backlog.remove());
             }
         }
@@ -117,6 +132,7 @@ class CongestionControllerTest {
             InFlightMessage message = inFlight.remove();
             sample = new LatencySample(
                     Math.min(sample.minLatencyNanos(), nowNanos - message.sentNanos()),
+                    Math.max(sample.maxWaitNanos(), message.waitNanos()),
                     Math.max(sample.maxInFlightBytes(), message.inFlightBytes()),
                     sample.byteCount() + MESSAGE_BYTES,
                     sample.messageCount() + 1);
@@ -125,14 +141,9 @@ class CongestionControllerTest {
             long waitNanos = backlog.isEmpty() ? 0 : nowNanos - backlog.element();
             controller.handleSample(
                     new CongestionController.Sample(
-                            sample,
-                            0,
-                            peerDelayMillis * MILLISECOND,
-                            waitNanos,
-                            (long) MESSAGE_BYTES * (backlog.size() + inFlight.size()),
-                            1),
+                            sample, 0, peerDelayMillis * MILLISECOND, waitNanos, isPeerLagging, new TrafficShare.Share(1, 1)),
                     nowNanos);
-            sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0);
+            sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0, 0);
         }
         return count;
     }

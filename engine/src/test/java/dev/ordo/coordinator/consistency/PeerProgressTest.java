@@ -22,13 +22,24 @@ class PeerProgressTest {
     @Test
     void excludesSitesBeforeTheirFirstLeaseFromMajorityDelay() {
         reportDelays(false);
-        assertEquals(LOCAL_DELAY_NANOS, progress.getMajorityDelayNanos(0));
+        assertEquals(0, progress.getMajorityDelayNanos(0));
     }
 
     @Test
     void includesSitesWithExpiredLeaseInMajorityDelay() {
         reportDelays(true);
         assertEquals(PEER_DELAY_NANOS, progress.getMajorityDelayNanos(0));
+    }
+
+    @Test
+    void countsASilentSiteAsHavingNoDelay() {
+        progress.setLocalDelay(LOCAL_DELAY_NANOS, 0);
+        PeerProgress peer = new PeerProgress(2, new MemoryStore(), network, network, () -> true);
+        peer.setLocalDelay(PEER_DELAY_NANOS, 0);
+        peer.sendReport(1);
+        progress.handleReport(2, network.lastMessage, 0);
+
+        assertEquals(LOCAL_DELAY_NANOS, progress.getMajorityDelayNanos(0));
     }
 
     private void reportDelays(boolean havePeersHeldLease) {

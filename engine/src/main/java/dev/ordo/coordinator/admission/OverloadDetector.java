@@ -1,0 +1,67 @@
+package dev.ordo.coordinator.admission;
+
+import static dev.ordo.coordinator.Timeouts.TARGET_DELAY_NANOS;
+
+/**
+ * Tells an overload from the backlog of a burst or a stall. Updates pass the window in order, so their response time falls
+ * exactly if the capacity exceeds the load. A backlog is thus <em>standing</em> while the bottleneck is congested and the
+ * response time does not fall. The longer that time, the sooner that is an overload.
+ */
+final class OverloadDetector {
+    /** A backlog that adds this much to the response time may stand for {@link #MIN_STANDING_NANOS}. */
+    private static final double SEVERE_DELAY_NANOS = 5 * TARGET_DELAY_NANOS;
+
+    /** At half of the severe delay, a backlog may stand eight times as long. */
+    private static final long MIN_STANDING_NANOS = 6 * TARGET_DELAY_NANOS;
+
+    /** Even the smallest backlog is an overload after 20 times {@link #MIN_STANDING_NANOS}. */
+    private static final double MIN_SEVERITY = 0.05;
+
+    /** A congestion outlasts its saturation by twice as long as that has lasted, but at most by this. */
+    private static final long RECOVERY_NANOS = 10 * TARGET_DELAY_NANOS;
+
+    /** The response time falls if it is {@link #TREND_MARGIN_NANOS} below its moving average over this period. */
+    private static final long TREND_PERIOD_NANOS = 4 * TARGET_DELAY_NANOS;
+
+    private static final long TREND_MARGIN_NANOS = TARGET_DELAY_NANOS / 4;
+
+    private double meanDelayNanos;
+    private double standingNanos;
+    private long congestionNanos;
+    private boolean isOverloaded;
+
+    boolean isOverloaded() {
+        return isOverloaded;
+    }
+
+    /** Returns whether the bottleneck has been saturated lately. An overload ends with the congestion. */
+    boolean isCongested() {
+        return congestionNanos > 0;
+    }
+
+    /**
+     * Handles the interval of elapsedNanos that has just ended.
+     *
+     * @param delayNanos the response time of its completed updates beyond the base latency, with their wait for the window
+     * @param backlogNanos the delay that the present queues add, which shows in delayNanos only later
+     */
+    void handleSample(long delayNanos, long backlogNanos, boolean isSaturated, long elapsedNanos) {
+        long increaseNanos = isOverloaded ? RECOVERY_NANOS : 2 * elapsedNanos;
+        congestionNanos = Math.clamp(congestionNanos + (isSaturated ? increaseNanos : -elapsedNanos), 0, RECOVERY_NANOS);
+        if (isOverloaded) {
+            isOverloaded = isCongested();
+            standingNanos = 0;
+        } else {
+            double weightedNanos = elapsedNanos * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
+            boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
+            standingNanos = isCongested() && backlogNanos > TARGET_DELAY_NANOS ? Math.max(0, standingNanos + (isFalling ? -weightedNanos : weightedNanos)) : 0;
+            isOverloaded = isSaturated && standingNanos >= MIN_STANDING_NANOS;
+        }
+        meanDelayNanos += (delayNanos - meanDelayNanos) * elapsedNanos / (TREND_PERIOD_NANOS + elapsedNanos);
+    }
+
+    /** A stall raises the response time whatever the load, so it raises the average too. */
+    void handleStall(long delayNanos, long stallNanos) {
+        meanDelayNanos += Math.clamp(delayNanos - meanDelayNanos, 0, (double) stallNanos);
+    }
+}
