@@ -120,7 +120,11 @@ final class Peer {
         }
     }
 
+    /** A connection on a failed link closes by its own timeout, which says nothing about the peer's process. */
     void recordDisconnect() {
+        if (relaySiteId != 0) {
+            return;
+        }
         disconnectedNanos = site.getNowNanos();
         heardNanos = 0;
         heardDirectlyNanos = 0;

@@ -57,10 +57,10 @@ public record Timeouts(
     public static Timeouts deriveFrom(long failureTimeoutNanos) {
         long unitNanos = Math.max(failureTimeoutNanos, BroadcastSettings.DEFAULT.failureTimeoutNanos());
         return new Timeouts(
-                unitNanos * 27 / 4, unitNanos / 2, unitNanos, unitNanos * 5 / 2, unitNanos * 15 / 2, unitNanos * 5);
+                unitNanos * 13 / 2, unitNanos / 2, unitNanos, unitNanos * 5 / 2, unitNanos * 15 / 2, unitNanos * 5);
     }
 
-    /** Returns the time from a client's request to its last possible answer: by default 2.9 s, within the promised 3 s. */
+    /** Returns the time from a client's request to its last possible answer: by default 2.8 s. The rest of the promised 3 s is for the site's own queues. */
     public long getAnswerNanos() {
         return submissionNanos + minSubmissionNanos;
     }

@@ -35,6 +35,15 @@ final class RequestResolver {
         this.deadlineNanos = site.scheduler.getNanoTime() + site.timeouts.submissionNanos();
     }
 
+    /** Completes when the site holds a lease. A view change or a jump of the wall clock interrupts one briefly. */
+    CompletableFuture<?> awaitLease() {
+        return site.lease.awaitUsable(false, deadlineNanos).thenRun(() -> {
+            if (!site.lease.isCurrent()) {
+                throw Futures.createUnreachableError();
+            }
+        });
+    }
+
     /**
      * Yields whether requestId has committed, for the session's user or for a role that the current role can act as.
      * Otherwise it bars the id for all of them. It may read the disk.
@@ -59,7 +68,7 @@ final class RequestResolver {
             }
         }
         List<CompletableFuture<Submitter.Delivery>> deliveries = requestKeys.stream()
-                .map(key -> site.submitter.submit(new Message.ResolveRequest(key)))
+                .map(key -> submitMessage(new Message.ResolveRequest(key)))
                 .toList();
         return CompletableFuture.allOf(deliveries.toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> {
@@ -78,7 +87,11 @@ final class RequestResolver {
 
     /** Yields true once all sites of the client show a commit that this site has applied. It never blocks. */
     CompletableFuture<Boolean> confirmCommit() {
-        return site.submitter.submit(new Message.Barrier()).thenCompose(this::awaitVisibility);
+        return submitMessage(new Message.Barrier()).thenCompose(this::awaitVisibility);
+    }
+
+    private CompletableFuture<Submitter.Delivery> submitMessage(Message message) {
+        return site.submitter.submit(message, deadlineNanos - site.scheduler.getNanoTime(), null);
     }
 
     private CompletableFuture<Boolean> awaitVisibility(Submitter.Delivery delivery) {

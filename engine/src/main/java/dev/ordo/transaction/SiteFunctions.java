@@ -244,11 +244,10 @@ final class SiteFunctions {
     }
 
     private static Object resolveRequest(Object[] arguments, Connection connection) {
-        if (!connection.site.lease.isCurrent()) {
-            throw Futures.createUnreachableError();
-        }
+        RequestResolver resolver = new RequestResolver(connection);
+        Futures.getResult(resolver.awaitLease());
         long maxAgeSeconds = arguments.length == 1 ? Long.MAX_VALUE : (Long) arguments[1];
-        return Futures.getResult(new RequestResolver(connection).resolve((String) arguments[0], maxAgeSeconds))
+        return Futures.getResult(resolver.resolve((String) arguments[0], maxAgeSeconds))
                 ? "committed"
                 : "aborted";
     }

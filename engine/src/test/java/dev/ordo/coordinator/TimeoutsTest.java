@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class TimeoutsTest {
     @Test
     void answersWithinThreeSecondsUnlessTheFailureTimeoutIsRaised() {
-        assertThat(Timeouts.DEFAULT.getAnswerNanos()).isEqualTo(MILLISECONDS.toNanos(2900));
+        assertThat(Timeouts.DEFAULT.getAnswerNanos()).isEqualTo(MILLISECONDS.toNanos(2800));
         assertThat(Timeouts.deriveFrom(MILLISECONDS.toNanos(50))).isEqualTo(Timeouts.DEFAULT);
     }
 

@@ -437,6 +437,14 @@ class ClientGuaranteesTest {
     }
 
     @Test
+    void resolvesARequestJustAfterAJumpOfTheWallClock() {
+        cluster.getSite(2).wallClockOffsetMicros += 10_000_000;
+
+        assertThat(cluster.getSite(2).engine.isCurrent()).isFalse();
+        assertThat(reader.resolveRequest("sale-1", 1)).isFalse();
+    }
+
+    @Test
     void refusesOrMarksAFetchAtACutOffSite() {
         TestClient staleReader = cluster.connect(2);
         staleReader.options = withConsistency(ReadConsistency.STALE);

@@ -122,7 +122,9 @@ final class TestClient extends SystemClient {
     }
 
     boolean resolveRequest(String requestId, long maxAgeSeconds) {
-        return cluster.await(new RequestResolver(connection).resolve(requestId, maxAgeSeconds));
+        RequestResolver resolver = new RequestResolver(connection);
+        cluster.await(resolver.awaitLease());
+        return cluster.await(resolver.resolve(requestId, maxAgeSeconds));
     }
 
     void rollback() {

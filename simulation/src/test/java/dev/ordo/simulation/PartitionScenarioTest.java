@@ -7,6 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.View.Reason;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +188,35 @@ class PartitionScenarioTest {
         };
         assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, scenario.getSiteIdsExcept(5)))
                 .isLessThan(1000);
+    }
+
+    /** The transport closes the connections of the cut links after 2 s of silence. */
+    @Test
+    void keepsRelayingWhenCutConnectionsClose() {
+        SeedRunner.runSeeds(4, seed -> {
+            Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(9));
+            int[] siteIds = scenario.getRunningSiteIds();
+            List<Integer> shuffledIds = new ArrayList<>(Ints.asList(siteIds));
+            Collections.shuffle(shuffledIds, scenario.loop.random);
+            Function<BiConsumer<Integer, Integer>, Runnable> onCutLinks = action -> () -> {
+                for (int firstId : shuffledIds.subList(0, 4)) {
+                    for (int secondId : shuffledIds.subList(5, 9)) {
+                        action.accept(firstId, secondId);
+                        action.accept(secondId, firstId);
+                    }
+                }
+            };
+            Runnable disconnect = onCutLinks.apply((siteId, peerId) -> {
+                SiteProcess process = scenario.cluster.findProcess(siteId);
+                process.execute(() -> process.broadcast.handleDisconnect(peerId));
+            });
+
+            long cutMillis = scenario.measureWorstLatencyMillis(onCutLinks.apply(scenario.network::cutOneWay), 2 * SECOND, siteIds);
+            long disconnectMillis = scenario.measureWorstLatencyMillis(disconnect, 2 * SECOND, siteIds);
+
+            assertThat(cutMillis).isLessThan(1000);
+            assertThat(disconnectMillis).isLessThan(400);
+        });
     }
 
     @Test

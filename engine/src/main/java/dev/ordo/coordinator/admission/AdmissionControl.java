@@ -116,7 +116,7 @@ public final class AdmissionControl {
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
-        isRefusing = controller.isOverloaded() && (isRefusing || transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos) > TARGET_DELAY_NANOS / 4);
+        isRefusing = controller.isOverloaded() && (isRefusing || transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos) > 0);
         if (isRefusing) {
             limitBytes = controller.getWindowBytes() * 9 / 8;
             submitter.shedCommits(MAX_WAIT_NANOS, nowNanos);

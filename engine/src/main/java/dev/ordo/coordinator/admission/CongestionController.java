@@ -59,6 +59,7 @@ final class CongestionController {
     private long windowBytes;
     private long localDelayNanos;
     private long remainingHeadroomNanos;
+    private boolean hasCongestedLinks;
 
     // Exponentially weighted sums over the samples since a queue appeared.
     private double rateBytes;
@@ -108,22 +109,25 @@ final class CongestionController {
         long ownDelayNanos = Math.max(linkDelayNanos - SATURATION_NANOS, (long) (sample.applyDelayNanos() * sample.share().fraction()));
         long delayNanos = Math.max(sample.majorityDelayNanos(), ownDelayNanos);
         updateHeadroom(sample);
-        boolean hasQueue = queueDelayNanos > SATURATION_NANOS / 2;
+        boolean hasQueue = delayNanos > SATURATION_NANOS / 2 || queueDelayNanos > SATURATION_NANOS;
         updateRate(payloads, hasQueue);
-        overload.handleSample(responseDelayNanos, sample.backlogWaitNanos() + Math.max(delayNanos, (long) (sample.applyDelayNanos() * LAG_WEIGHT)), delayNanos > SATURATION_NANOS || remainingHeadroomNanos > 0, elapsedNanos);
+        boolean isSaturated = delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
+        long lagNanos = (long) (sample.applyDelayNanos() * LAG_WEIGHT);
+        overload.handleSample(responseDelayNanos, sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos), isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
         double nextBytes = isOverloaded()
                 ? computeOverloadWindow(sample, delayNanos, hasQueue)
                 : computeNormalWindow(sample, linkDelayNanos);
         windowBytes = Math.max((long) nextBytes, MIN_WINDOW_BYTES);
     }
 
-    /** Before an overload, a site yields only slowly to a queue that its own updates do not pass. */
+    /** Until updates are refused, a smaller window only moves a queue to the site, so it shrinks for no other site's. */
     private double computeNormalWindow(Sample sample, long linkDelayNanos) {
-        long sharedDelayNanos = Math.min(sample.majorityDelayNanos(), localDelayNanos + TARGET_DELAY_NANOS * 3 / 2);
-        if (sharedDelayNanos > SATURATION_NANOS || (linkDelayNanos > 0 && overload.isCongested())) {
+        hasCongestedLinks = overload.isCongested() && (hasCongestedLinks || linkDelayNanos > 0);
+        long sharedDelayNanos = Math.min(sample.majorityDelayNanos(), localDelayNanos);
+        if (sharedDelayNanos > SATURATION_NANOS || (hasCongestedLinks && linkDelayNanos > 0)) {
             return scaleWindow(sample, Math.max(linkDelayNanos, sharedDelayNanos));
         }
-        return Math.max(growWindow(sample), overload.isCongested() ? 0 : (double) initialWindowBytes);
+        return Math.max(growWindow(sample), hasCongestedLinks ? 0 : (double) initialWindowBytes);
     }
 
     private double computeOverloadWindow(Sample sample, long delayNanos, boolean hasQueue) {

@@ -8,7 +8,7 @@ import dev.ordo.coordinator.commit.Submitter.LatencySample;
 /** Splits the time that payloads spend in the broadcast into a base latency and a queueing delay. */
 final class LinkDelayEstimator {
     /** Latency up to this much above the base is not taken for queueing: a new sequencer or a relay can add it. */
-    private static final long TOLERANCE_NANOS = TARGET_DELAY_NANOS;
+    private static final long TOLERANCE_NANOS = TARGET_DELAY_NANOS * 5 / 4;
 
     /** A standing queue never shows the true base, so a raised one is measured again after this long with a queue. */
     private static final long RAISED_BASE_LIFETIME_NANOS = 20 * Timeouts.LEASE_NANOS;
@@ -44,7 +44,7 @@ final class LinkDelayEstimator {
         return delayNanos;
     }
 
-    /** A latency that stays the same while the size in flight falls to a quarter is distance, and not a queue. */
+    /** A latency that stays the same while the size in flight falls to a third is distance, and not a queue. */
     private boolean isIndependentOfWindow(LatencySample payloads, long windowBytes, long nowNanos) {
         long latencyNanos = payloads.minLatencyNanos();
         long usedWindowBytes = Math.min(payloads.maxInFlightBytes(), windowBytes);
@@ -53,7 +53,7 @@ final class LinkDelayEstimator {
             plateauBytes = usedWindowBytes;
             probeStartNanos = nowNanos;
         } else if (payloads.maxInFlightBytes()
-                > Math.max(plateauBytes / 4, payloads.byteCount() / payloads.messageCount())) {
+                > Math.max(plateauBytes / 3, payloads.byteCount() / payloads.messageCount())) {
             plateauBytes = Math.max(plateauBytes, usedWindowBytes);
             probeStartNanos = nowNanos;
         }

@@ -9,13 +9,16 @@ import static dev.ordo.coordinator.Timeouts.TARGET_DELAY_NANOS;
  */
 final class OverloadDetector {
     /** A backlog that adds this much to the response time may stand for {@link #MIN_STANDING_NANOS}. */
-    private static final double SEVERE_DELAY_NANOS = 5 * TARGET_DELAY_NANOS;
+    private static final double SEVERE_DELAY_NANOS = 4 * TARGET_DELAY_NANOS;
 
     /** At half of the severe delay, a backlog may stand eight times as long. */
     private static final long MIN_STANDING_NANOS = 6 * TARGET_DELAY_NANOS;
 
     /** Even the smallest backlog is an overload after 20 times {@link #MIN_STANDING_NANOS}. */
     private static final double MIN_SEVERITY = 0.05;
+
+    /** Time counts only while updates keep completing. Before a view change, a few ever later ones still do. */
+    private static final long MAX_INTERVAL_NANOS = CongestionController.SAMPLE_INTERVAL_NANOS * 6 / 5;
 
     /** A congestion outlasts its saturation by twice as long as that has lasted, but at most by this. */
     private static final long RECOVERY_NANOS = 10 * TARGET_DELAY_NANOS;
@@ -52,7 +55,7 @@ final class OverloadDetector {
             isOverloaded = isCongested();
             standingNanos = 0;
         } else {
-            double weightedNanos = elapsedNanos * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
+            double weightedNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS) * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
             boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
             standingNanos = isCongested() && backlogNanos > TARGET_DELAY_NANOS ? Math.max(0, standingNanos + (isFalling ? -weightedNanos : weightedNanos)) : 0;
             isOverloaded = isSaturated && standingNanos >= MIN_STANDING_NANOS;
