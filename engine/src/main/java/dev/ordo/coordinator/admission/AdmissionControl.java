@@ -28,7 +28,7 @@ public final class AdmissionControl {
     /** The store's write pressure at which it counts as the target delay. */
     private static final double TARGET_WRITE_PRESSURE = 0.5;
 
-    /** Fewer waiting messages are no backlog: a few clients, such as a parallel import, are slowed by the wait itself. */
+    /** Fewer pending commits are no overload: a few clients, such as a parallel import, are slowed by the wait itself. */
     private static final int MIN_BACKLOG_COUNT = 32;
 
     /** Under overload, a commit waits at most this long for the window. With the timer's resolution, it is the target. */
@@ -48,7 +48,6 @@ public final class AdmissionControl {
     private final CongestionController controller;
     private final TrafficShare share;
     private long intervalStartNanos;
-    private boolean isRefusing;
     private long minApplyDelayNanos = Long.MAX_VALUE;
     private long applyDelayNanos;
 
@@ -116,8 +115,7 @@ public final class AdmissionControl {
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
-        isRefusing = controller.isOverloaded() && (isRefusing || transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos) > 0);
-        if (isRefusing) {
+        if (controller.isOverloaded()) {
             limitBytes = controller.getWindowBytes() * 9 / 8;
             submitter.shedCommits(MAX_WAIT_NANOS, nowNanos);
         } else {
@@ -141,7 +139,7 @@ public final class AdmissionControl {
                 latency,
                 applyDelayNanos,
                 progress.getMajorityDelayNanos(nowNanos),
-transactions.getWaitNanos(MIN_BACKLOG_COUNT - 1, nowNanos),
+transactions.getWaitNanos(nowNanos), inFlightCount.get() >= MIN_BACKLOG_COUNT,
                 progress.isPeerLagging(nowNanos),
                 currentShare);
         controller.handleSample(sample, nowNanos);

@@ -16,6 +16,7 @@ final class CongestionController {
      * @param applyDelayNanos the queueing delay at this site's apply thread, which is measured directly
      * @param majorityDelayNanos the {@link #getDelayNanos} that a majority of all sites has reached
      * @param backlogWaitNanos how long the site's present backlog has waited for the window
+     * @param hasManyClients whether so many commits are pending that waiting would not limit the load
      * @param isPeerLagging whether another site needs spare capacity to catch up
      */
     record Sample(
@@ -23,6 +24,7 @@ final class CongestionController {
             long applyDelayNanos,
             long majorityDelayNanos,
             long backlogWaitNanos,
+            boolean hasManyClients,
             boolean isPeerLagging,
             TrafficShare.Share share) {}
 
@@ -40,7 +42,10 @@ final class CongestionController {
     /** Without a queue, the window is this multiple of what is in use, so it can double in each round trip. */
     private static final double GROWTH_FACTOR = 2;
 
-    private static final int MIN_WINDOW_BYTES = 128;
+    /** A lightly loaded site is not the cause of a queue, and is not slowed by it. */
+    private static final int MIN_WINDOW_BYTES = 4 << 10;
+
+    private static final int MIN_OVERLOAD_WINDOW_BYTES = 128;
 
     /** What remains of a window's unused part after one sample. */
     private static final double UNUSED_WINDOW_DECAY = 0.98;
@@ -113,11 +118,12 @@ final class CongestionController {
         updateRate(payloads, hasQueue);
         boolean isSaturated = delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
         long lagNanos = (long) (sample.applyDelayNanos() * LAG_WEIGHT);
-        overload.handleSample(responseDelayNanos, sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos), isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
+        long backlogNanos = sample.hasManyClients() ? sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos) : 0;
+        overload.handleSample(responseDelayNanos, backlogNanos, isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
         double nextBytes = isOverloaded()
                 ? computeOverloadWindow(sample, delayNanos, hasQueue)
                 : computeNormalWindow(sample, linkDelayNanos);
-        windowBytes = Math.max((long) nextBytes, MIN_WINDOW_BYTES);
+        windowBytes = Math.max((long) nextBytes, isOverloaded() ? MIN_OVERLOAD_WINDOW_BYTES : MIN_WINDOW_BYTES);
     }
 
     /** Until updates are refused, a smaller window only moves a queue to the site, so it shrinks for no other site's. */

@@ -1,6 +1,5 @@
 package dev.ordo.coordinator.commit;
 
-import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,9 +25,9 @@ public final class SendQueue {
         return queuedBytes.get() + inFlightBytes.get();
     }
 
-    /** Returns how long the message at index has waited, or 0 if the queue is shorter. */
-    public long getWaitNanos(int index, long nowNanos) {
-        Submission submission = Iterators.get(submissions.iterator(), index, null);
+    /** Returns how long the oldest message has waited, or 0 if there is none. */
+    public long getWaitNanos(long nowNanos) {
+        Submission submission = submissions.peek();
         return submission == null ? 0 : nowNanos - submission.submitNanos;
     }
 

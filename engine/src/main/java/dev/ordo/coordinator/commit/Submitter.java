@@ -260,7 +260,7 @@ public final class Submitter {
         ByteWriter messages = new ByteWriter(2048);
         long transactionBytes = 0;
         long bulkBytes = 0;
-        long waitNanos = transactionQueue.getWaitNanos(0, lastFlushNanos);
+        long waitNanos = transactionQueue.getWaitNanos(lastFlushNanos);
         for (SendQueue queue = firstQueue;
                 queue != null && messages.size() < maxBatchBytes;
                 queue = findSendableQueue()) {
@@ -292,7 +292,7 @@ public final class Submitter {
     }
 
     private void rejectMatching(SendQueue queue, long minWaitNanos, Predicate<Submission> condition, long nowNanos) {
-        if (queue.getWaitNanos(0, nowNanos) >= minWaitNanos) {
+        if (queue.getWaitNanos(nowNanos) >= minWaitNanos) {
             List<Submission> rejected = new ArrayList<>();
             synchronized (this) {
                 queue.removeMatching(nowNanos - minWaitNanos, condition, rejected);

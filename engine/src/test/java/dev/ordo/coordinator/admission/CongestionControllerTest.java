@@ -141,7 +141,7 @@ class CongestionControllerTest {
             long waitNanos = backlog.isEmpty() ? 0 : nowNanos - backlog.element();
             controller.handleSample(
                     new CongestionController.Sample(
-                            sample, 0, peerDelayMillis * MILLISECOND, waitNanos, isPeerLagging, new TrafficShare.Share(1, 1)),
+                            sample, 0, peerDelayMillis * MILLISECOND, waitNanos, true, isPeerLagging, new TrafficShare.Share(1, 1)),
                     nowNanos);
             sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0, 0);
         }
