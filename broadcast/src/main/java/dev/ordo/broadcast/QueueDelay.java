@@ -10,7 +10,6 @@ final class QueueDelay {
     /** An excess up to this is left to jitter and to the loss of a near peer. */
     private final long toleranceNanos;
 
-    private boolean isRelayed;
     private long resetNanos;
     private long baseLatencyNanos = Long.MAX_VALUE;
     private long sampleStartNanos;
@@ -35,11 +34,6 @@ final class QueueDelay {
         sampleMinimumNanos = Long.MAX_VALUE;
     }
 
-    /** A relay on the way to the sequencer adds latency that is no queue. */
-    void setRelayed(boolean isRelayed) {
-        this.isRelayed = isRelayed;
-    }
-
     void recordStable(long sentNanos, long nowNanos) {
         if (sentNanos < resetNanos) {
             return;
@@ -55,7 +49,7 @@ final class QueueDelay {
                     (long) (delayNanos * Math.max(0, 1 - (double) (nowNanos - sampleEndNanos) / (2 * maxDelayNanos)));
             sampleEndNanos = nowNanos;
             delayNanos =
-                    Math.clamp(sampleMinimumNanos - baseLatencyNanos - toleranceNanos * (isRelayed ? 3 : 1), decayedNanos, maxDelayNanos);
+                    Math.clamp(sampleMinimumNanos - baseLatencyNanos - toleranceNanos, decayedNanos, maxDelayNanos);
             sampleMinimumNanos = Long.MAX_VALUE;
         }
     }

@@ -114,7 +114,6 @@ final class Submissions {
         if (resubmittedView != election.getView()) {
             site.queueDelay.resetBase(site.getNowNanos());
         }
-        site.queueDelay.setRelayed(election.getRole() != Role.SEQUENCER && peers.get(election.getSequencerId()).relaySiteId != 0);
         resubmittedRouteNanos = routeChangedNanos;
         resubmittedView = election.getView();
         long previousCounter = orderedCounter;

@@ -73,8 +73,6 @@ final class TransactionBlock {
     /** Whether the transaction has updated or failed, which uses up the request id. */
     private boolean consumesRequestId;
 
-    /** Whether the current statement has had its wait for the site, in vain or not. */
-    private boolean hasAwaitedSite;
 
     private @Nullable CompletableFuture<Long> outcome;
     private @Nullable StatementRetry retry;
@@ -152,7 +150,6 @@ final class TransactionBlock {
 
     /** Refuses a change of the settings that comes too late for the transaction that it is meant for. */
     void endStatement() {
-        hasAwaitedSite = false;
         if (transaction != null && (state == State.IN_BLOCK || transaction.hasWrites())) {
             getTransaction();
         }
@@ -193,15 +190,8 @@ final class TransactionBlock {
     }
 
     private @Nullable Suspension awaitSite(Transaction waiter) {
-        if (hasAwaitedSite) {
-            return null;
-        }
         CompletableFuture<Void> ready = waiter.awaitReady();
-        if (ready.isDone()) {
-            return null;
-        }
-        hasAwaitedSite = true;
-        return new Suspension.Completion(ready);
+        return ready.isDone() ? null : new Suspension.Completion(ready);
     }
 
     /** Makes the results so far final: replay must reproduce them. */
@@ -214,7 +204,6 @@ final class TransactionBlock {
 
     /** Allows the output so far to be sent. */
     void releaseOutput() {
-        hasAwaitedSite = false;
         markResultsReceived();
         context.writer.release();
     }
@@ -393,7 +382,6 @@ final class TransactionBlock {
         outcome = null;
         retry = null;
         consumesRequestId = false;
-        hasAwaitedSite = false;
         savepoints.clear();
         heldResults.clear();
     }

@@ -12,6 +12,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.Store;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ public final class AdmissionControl {
 
     private final Store store;
     private final PeerProgress progress;
+    private final BooleanSupplier isLeaseCurrent;
     private final Submitter submitter;
     private final SendQueue transactions;
     private final Counters counters;
@@ -55,12 +57,14 @@ public final class AdmissionControl {
             int siteId,
             Store store,
             PeerProgress progress,
+            BooleanSupplier isLeaseCurrent,
             Scheduler scheduler,
             Submitter submitter,
             Counters counters,
             long initialWindowBytes) {
         this.store = store;
         this.progress = progress;
+        this.isLeaseCurrent = isLeaseCurrent;
         this.submitter = submitter;
         this.transactions = submitter.getQueue(TrafficClass.TRANSACTION);
         this.counters = counters;
@@ -132,7 +136,11 @@ public final class AdmissionControl {
         }
         TrafficShare.Share currentShare = share.takeShare();
         Submitter.LatencySample latency = submitter.takeLatencySample();
-        if (latency == null || !progress.hasCaughtUp()) {
+        if (!isLeaseCurrent.getAsBoolean()) {
+            controller.handleOutage();
+            return;
+        }
+        if (latency == null) {
             return;
         }
         CongestionController.Sample sample = new CongestionController.Sample(

@@ -39,6 +39,9 @@ final class CongestionController {
     /** An apply queue at one site is less severe than one at a majority, since refusals there remove only a part of it. */
     private static final double LAG_WEIGHT = 0.6;
 
+    /** Until updates are refused, a smaller window only moves a queue to the site, so other sites' may exceed its own. */
+    private static final long REMOTE_TOLERANCE_NANOS = 3 * TARGET_DELAY_NANOS;
+
     /** Without a queue, the window is this multiple of what is in use, so it can double in each round trip. */
     private static final double GROWTH_FACTOR = 2;
 
@@ -96,6 +99,12 @@ final class CongestionController {
         return overload.isOverloaded();
     }
 
+    /** Notes that the site has no lease. It admits nothing then, and its latencies measure the outage and not the load. */
+    void handleOutage() {
+        localDelayNanos = 0;
+        overload.endOverload();
+    }
+
     void handleSample(Sample sample, long nowNanos) {
         LatencySample payloads = sample.payloads();
         elapsedNanos = Math.clamp(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS, STALL_FACTOR * elapsedNanos);
@@ -122,15 +131,14 @@ final class CongestionController {
         overload.handleSample(responseDelayNanos, backlogNanos, isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
         double nextBytes = isOverloaded()
                 ? computeOverloadWindow(sample, delayNanos, hasQueue)
-                : computeNormalWindow(sample, linkDelayNanos);
+                : computeNormalWindow(sample, linkDelayNanos, hasQueue);
         windowBytes = Math.max((long) nextBytes, isOverloaded() ? MIN_OVERLOAD_WINDOW_BYTES : MIN_WINDOW_BYTES);
     }
 
-    /** Until updates are refused, a smaller window only moves a queue to the site, so it shrinks for no other site's. */
-    private double computeNormalWindow(Sample sample, long linkDelayNanos) {
+    private double computeNormalWindow(Sample sample, long linkDelayNanos, boolean hasQueue) {
         hasCongestedLinks = overload.isCongested() && (hasCongestedLinks || linkDelayNanos > 0);
-        long sharedDelayNanos = Math.min(sample.majorityDelayNanos(), localDelayNanos);
-        if (sharedDelayNanos > SATURATION_NANOS || (hasCongestedLinks && linkDelayNanos > 0)) {
+        long sharedDelayNanos = Math.clamp(localDelayNanos, sample.majorityDelayNanos() - REMOTE_TOLERANCE_NANOS, sample.majorityDelayNanos());
+        if (sharedDelayNanos > SATURATION_NANOS || (hasCongestedLinks && hasQueue)) {
             return scaleWindow(sample, Math.max(linkDelayNanos, sharedDelayNanos));
         }
         return Math.max(growWindow(sample), hasCongestedLinks ? 0 : (double) initialWindowBytes);

@@ -18,7 +18,7 @@ final class OverloadDetector {
     private static final double MIN_SEVERITY = 0.05;
 
     /** Time counts only while updates keep completing. Before a view change, a few ever later ones still do. */
-    private static final long MAX_INTERVAL_NANOS = CongestionController.SAMPLE_INTERVAL_NANOS * 6 / 5;
+    private static final long MAX_INTERVAL_NANOS = CongestionController.SAMPLE_INTERVAL_NANOS * 3 / 2;
 
     /** A congestion outlasts its saturation by twice as long as that has lasted, but at most by this. */
     private static final long RECOVERY_NANOS = 10 * TARGET_DELAY_NANOS;
@@ -61,6 +61,11 @@ final class OverloadDetector {
             isOverloaded = isSaturated && standingNanos >= MIN_STANDING_NANOS;
         }
         meanDelayNanos += (delayNanos - meanDelayNanos) * elapsedNanos / (TREND_PERIOD_NANOS + elapsedNanos);
+    }
+
+    void endOverload() {
+        isOverloaded = false;
+        standingNanos = 0;
     }
 
     /** A stall raises the response time whatever the load, so it raises the average too. */

@@ -204,7 +204,7 @@ public final class Submitter {
             }
         }
         while (!pendingBatches.isEmpty() && isAnswered(pendingBatches.element())) {
-            recordLatency(removeOldestBatch());
+            removeOldestBatch();
         }
     }
 

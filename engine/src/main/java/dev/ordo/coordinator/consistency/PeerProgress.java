@@ -62,16 +62,11 @@ public final class PeerProgress {
         appliedSeqnoBySite.accumulateAndGet(peerSiteId, seqno, Math::max);
     }
 
-    /** Sets the delay that this site reports once it {@link #hasCaughtUp}. */
+    /** Sets the delay that this site reports. Before its first lease, its queue stems from its downtime and not from the load. */
     public void setLocalDelay(long delayNanos, long nowNanos) {
         hasCaughtUp |= isLeaseCurrent.getAsBoolean();
         delayNanosBySite[siteId] = hasCaughtUp ? delayNanos : 0;
         reportNanosBySite[siteId] = nowNanos;
-    }
-
-    /** Returns whether the site has had a current lease. Until then, its queue stems from its downtime and not from the load. */
-    public boolean hasCaughtUp() {
-        return hasCaughtUp;
     }
 
     /**
