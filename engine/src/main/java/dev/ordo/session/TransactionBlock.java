@@ -73,7 +73,6 @@ final class TransactionBlock {
     /** Whether the transaction has updated or failed, which uses up the request id. */
     private boolean consumesRequestId;
 
-
     private @Nullable CompletableFuture<Long> outcome;
     private @Nullable StatementRetry retry;
 

@@ -26,7 +26,8 @@ final class ReadGate {
 
     /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. The lease can end before the caller resumes, so it calls again until the future is complete at once. */
     CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
-        if ((site.lease.isUsable() && (hasSnapshot || isFreshEnough(options))) || waitedNanos >= site.timeouts.submissionNanos()) {
+        if ((site.lease.isUsable() && (hasSnapshot || isFreshEnough(options)))
+                || waitedNanos >= site.timeouts.submissionNanos()) {
             return Futures.DONE;
         }
         long startNanos = getAnswerStartNanos();

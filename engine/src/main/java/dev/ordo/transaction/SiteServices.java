@@ -105,7 +105,14 @@ final class SiteServices {
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler, lease::isCurrent);
         attachments = new Attachments(config.siteId(), store, progress, scheduler, submitter, counters);
         admission = new AdmissionControl(
-                config.siteId(), store, progress, lease::isCurrent, scheduler, submitter, counters, config.initialWindowBytes());
+                config.siteId(),
+                store,
+                progress,
+                lease::isCurrent,
+                scheduler,
+                submitter,
+                counters,
+                config.initialWindowBytes());
         intents = new RowIntents(config.siteId(), scheduler, submitter);
         sequences = new SequenceBlocks(scheduler, submitter);
         replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());

@@ -241,6 +241,25 @@ class ContentionTest {
     }
 
     @Test
+    void refusesNoUpdateAsOverloadAfterAPartition() {
+        cluster.getSites().forEach(site -> site.applyNanosPerMessage = 100_000);
+        offerUpdates(1, Duration.ofMillis(500));
+        cluster.getSite(1).setCutOff(true);
+        offerUpdates(1, Duration.ofSeconds(5));
+        cluster.getSite(1).setCutOff(false);
+        while (!cluster.getSite(1).engine.isCurrent()) {
+            offerUpdates(1, Duration.ofMillis(10));
+        }
+        long refusalCount = cluster.getSite(1).engine.getStatistics().overloadRefusalCount();
+
+        Results results = offerUpdates(1, Duration.ofSeconds(2));
+
+        assertThat(cluster.getSite(1).engine.getStatistics().overloadRefusalCount())
+                .isEqualTo(refusalCount);
+        assertThat(results.commitCounts[0]).isGreaterThan(1800);
+    }
+
+    @Test
     void refusesNothingOnNoisyMachinesAtThreeQuartersOfCapacity() {
         cluster.getSites().forEach(site -> site.applyNanosPerMessage = 250_000);
         SplittableRandom random = new SplittableRandom(1);

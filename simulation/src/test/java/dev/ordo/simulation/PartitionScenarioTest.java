@@ -4,10 +4,10 @@ import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.View.Reason;
-import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -211,7 +211,8 @@ class PartitionScenarioTest {
                 process.execute(() -> process.broadcast.handleDisconnect(peerId));
             });
 
-            long cutMillis = scenario.measureWorstLatencyMillis(onCutLinks.apply(scenario.network::cutOneWay), 2 * SECOND, siteIds);
+            long cutMillis = scenario.measureWorstLatencyMillis(
+                    onCutLinks.apply(scenario.network::cutOneWay), 2 * SECOND, siteIds);
             long disconnectMillis = scenario.measureWorstLatencyMillis(disconnect, 2 * SECOND, siteIds);
 
             assertThat(cutMillis).isLessThan(1000);

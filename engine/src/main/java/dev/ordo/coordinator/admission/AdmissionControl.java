@@ -49,6 +49,7 @@ public final class AdmissionControl {
     // The rest is used on the scheduler only.
     private final CongestionController controller;
     private final TrafficShare share;
+    private long tickNanos;
     private long intervalStartNanos;
     private long minApplyDelayNanos = Long.MAX_VALUE;
     private long applyDelayNanos;
@@ -69,6 +70,7 @@ public final class AdmissionControl {
         this.transactions = submitter.getQueue(TrafficClass.TRANSACTION);
         this.counters = counters;
         this.intervalStartNanos = scheduler.getNanoTime();
+        this.tickNanos = intervalStartNanos;
         this.share = new TrafficShare(siteId);
         this.controller = new CongestionController(initialWindowBytes);
         submitter.setWindowBytes(initialWindowBytes);
@@ -119,6 +121,8 @@ public final class AdmissionControl {
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
+        submitter.grantCredit(controller.getPacingBytes(Math.min(nowNanos - tickNanos, TARGET_DELAY_NANOS)));
+        tickNanos = nowNanos;
         if (controller.isOverloaded()) {
             limitBytes = controller.getWindowBytes() * 9 / 8;
             submitter.shedCommits(MAX_WAIT_NANOS, nowNanos);
@@ -137,7 +141,7 @@ public final class AdmissionControl {
         TrafficShare.Share currentShare = share.takeShare();
         Submitter.LatencySample latency = submitter.takeLatencySample();
         if (!isLeaseCurrent.getAsBoolean()) {
-            controller.handleOutage();
+            controller.handleOutage(progress.getMajorityDelayNanos(nowNanos));
             return;
         }
         if (latency == null) {
@@ -147,12 +151,14 @@ public final class AdmissionControl {
                 latency,
                 applyDelayNanos,
                 progress.getMajorityDelayNanos(nowNanos),
-transactions.getWaitNanos(nowNanos), inFlightCount.get() >= MIN_BACKLOG_COUNT,
+                transactions.getWaitNanos(nowNanos),
+                inFlightCount.get() >= MIN_BACKLOG_COUNT,
                 progress.isPeerLagging(nowNanos),
                 currentShare);
         controller.handleSample(sample, nowNanos);
         submitter.setWindowBytes(controller.getWindowBytes());
-        LOGGER.debug("{}: windowBytes={}, isOverloaded={}", sample, controller.getWindowBytes(), controller.isOverloaded());
+        LOGGER.debug(
+                "{}: windowBytes={}, isOverloaded={}", sample, controller.getWindowBytes(), controller.isOverloaded());
     }
 
     private void checkLoad(long pendingBytes) {

@@ -89,6 +89,16 @@ final class CongestionController {
         return windowBytes;
     }
 
+    /**
+     * Returns how much may be sent in intervalNanos. Without pacing, a window that completes at once is sent at once again,
+     * and congested links alternate between a long queue and none.
+     */
+    long getPacingBytes(long intervalNanos) {
+        return hasCongestedLinks
+                ? 1 + windowBytes * intervalNanos / (links.getBaseLatencyNanos() + SATURATION_NANOS)
+                : Integer.MAX_VALUE;
+    }
+
     /** Returns the queueing delay that this site itself saw in its last sample. */
     long getDelayNanos() {
         return localDelayNanos;
@@ -99,10 +109,11 @@ final class CongestionController {
         return overload.isOverloaded();
     }
 
-    /** Notes that the site has no lease. It admits nothing then, and its latencies measure the outage and not the load. */
-    void handleOutage() {
-        localDelayNanos = 0;
-        overload.endOverload();
+    /** Notes that the site has no lease. Unless the majority has a queue too, the cause is a fault and not the load. */
+    void handleOutage(long majorityDelayNanos) {
+        if (majorityDelayNanos <= SATURATION_NANOS) {
+            overload.endOverload();
+        }
     }
 
     void handleSample(Sample sample, long nowNanos) {
@@ -112,7 +123,8 @@ final class CongestionController {
         sampleNanos = nowNanos;
         long linkDelayNanos = links.estimateDelayNanos(payloads, sample.applyDelayNanos(), windowBytes, nowNanos);
         localDelayNanos = linkDelayNanos + sample.applyDelayNanos();
-        long queueDelayNanos = Math.max(payloads.minLatencyNanos() - links.getBaseLatencyNanos(), sample.majorityDelayNanos());
+        long queueDelayNanos =
+                Math.max(payloads.minLatencyNanos() - links.getBaseLatencyNanos(), sample.majorityDelayNanos());
         long responseDelayNanos = payloads.maxWaitNanos() + queueDelayNanos;
         if (stallNanos > 0 && !isOverloaded()) {
             overload.handleStall(responseDelayNanos, stallNanos + elapsedNanos);
@@ -120,7 +132,8 @@ final class CongestionController {
         }
         // Shares converge only under a common signal, so a site's own links count only where they stand out. Of its own
         // apply queue, it can remove only its own updates.
-        long ownDelayNanos = Math.max(linkDelayNanos - SATURATION_NANOS, (long) (sample.applyDelayNanos() * sample.share().fraction()));
+        long ownDelayNanos = Math.max(linkDelayNanos - SATURATION_NANOS, (long)
+                (sample.applyDelayNanos() * sample.share().fraction()));
         long delayNanos = Math.max(sample.majorityDelayNanos(), ownDelayNanos);
         updateHeadroom(sample);
         boolean hasQueue = delayNanos > SATURATION_NANOS / 2 || queueDelayNanos > SATURATION_NANOS;
@@ -128,7 +141,9 @@ final class CongestionController {
         boolean isSaturated = delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
         long lagNanos = (long) (sample.applyDelayNanos() * LAG_WEIGHT);
         long backlogNanos = sample.hasManyClients() ? sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos) : 0;
-        overload.handleSample(responseDelayNanos, backlogNanos, isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
+        overload.handleSample(
+                responseDelayNanos, backlogNanos, isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
+        hasCongestedLinks = overload.isCongested() && (hasCongestedLinks || linkDelayNanos > 0);
         double nextBytes = isOverloaded()
                 ? computeOverloadWindow(sample, delayNanos, hasQueue)
                 : computeNormalWindow(sample, linkDelayNanos, hasQueue);
@@ -136,8 +151,8 @@ final class CongestionController {
     }
 
     private double computeNormalWindow(Sample sample, long linkDelayNanos, boolean hasQueue) {
-        hasCongestedLinks = overload.isCongested() && (hasCongestedLinks || linkDelayNanos > 0);
-        long sharedDelayNanos = Math.clamp(localDelayNanos, sample.majorityDelayNanos() - REMOTE_TOLERANCE_NANOS, sample.majorityDelayNanos());
+        long sharedDelayNanos = Math.clamp(
+                localDelayNanos, sample.majorityDelayNanos() - REMOTE_TOLERANCE_NANOS, sample.majorityDelayNanos());
         if (sharedDelayNanos > SATURATION_NANOS || (hasCongestedLinks && hasQueue)) {
             return scaleWindow(sample, Math.max(linkDelayNanos, sharedDelayNanos));
         }
@@ -174,7 +189,8 @@ final class CongestionController {
         double targetNanos = TARGET_DELAY_NANOS * sample.share().targetFactor();
         double gain = 1
                 + (targetNanos - delayNanos)
-                        / Math.max(latencyNanos, links.getBaseLatencyNanos() + Math.max(delayNanos, TARGET_DELAY_NANOS));
+                        / Math.max(
+                                latencyNanos, links.getBaseLatencyNanos() + Math.max(delayNanos, TARGET_DELAY_NANOS));
         double usedBytes = Math.min(latencyNanos * rateBytes / rateNanos, (double)
                 Math.max(sample.payloads().maxInFlightBytes(), windowBytes));
         // The increment favors small windows.

@@ -50,14 +50,19 @@ final class OverloadDetector {
      */
     void handleSample(long delayNanos, long backlogNanos, boolean isSaturated, long elapsedNanos) {
         long increaseNanos = isOverloaded ? RECOVERY_NANOS : 2 * elapsedNanos;
-        congestionNanos = Math.clamp(congestionNanos + (isSaturated ? increaseNanos : -elapsedNanos), 0, RECOVERY_NANOS);
+        congestionNanos =
+                Math.clamp(congestionNanos + (isSaturated ? increaseNanos : -elapsedNanos), 0, RECOVERY_NANOS);
         if (isOverloaded) {
             isOverloaded = isCongested();
             standingNanos = 0;
         } else {
-            double weightedNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS) * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
+            double weightedNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS)
+                    * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
+            // Noise makes up to half of the samples fall, so those count less.
             boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
-            standingNanos = isCongested() && backlogNanos > TARGET_DELAY_NANOS ? Math.max(0, standingNanos + (isFalling ? -weightedNanos : weightedNanos)) : 0;
+            standingNanos = isCongested() && backlogNanos > TARGET_DELAY_NANOS
+                    ? Math.max(0, standingNanos + (isFalling ? -weightedNanos / 4 : weightedNanos))
+                    : 0;
             isOverloaded = isSaturated && standingNanos >= MIN_STANDING_NANOS;
         }
         meanDelayNanos += (delayNanos - meanDelayNanos) * elapsedNanos / (TREND_PERIOD_NANOS + elapsedNanos);

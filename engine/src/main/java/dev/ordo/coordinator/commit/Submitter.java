@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public final class Submitter {
      * @param maxWaitNanos the longest wait in the queue of {@link TrafficClass#TRANSACTION} when one of them was sent
      * @param maxInFlightBytes the most that was in flight when one of them had been sent
      */
-    public record LatencySample(long minLatencyNanos, long maxWaitNanos, long maxInFlightBytes, long byteCount, int messageCount) {}
+    public record LatencySample(
+            long minLatencyNanos, long maxWaitNanos, long maxInFlightBytes, long byteCount, int messageCount) {}
 
     private record Batch(
             long id,
@@ -70,6 +72,7 @@ public final class Submitter {
     private final SendQueue controlQueue = new SendQueue();
     private final SendQueue transactionQueue = new SendQueue();
     private final SendQueue bulkQueue = new SendQueue();
+    private final AtomicLong creditBytes = new AtomicLong(Integer.MAX_VALUE);
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
 
     /** In submission order. */
@@ -146,6 +149,12 @@ public final class Submitter {
     /** Sets the size in flight from which messages wait. It must be positive. */
     public void setWindowBytes(long byteCount) {
         windowBytes = byteCount;
+        scheduleFlush();
+    }
+
+    /** Lets byteCount more of {@link TrafficClass#TRANSACTION} be sent. An overdraft carries over, and unused credit does not. */
+    public void grantCredit(long byteCount) {
+        creditBytes.updateAndGet(remainingBytes -> Math.min(remainingBytes, 0) + byteCount);
         scheduleFlush();
     }
 
@@ -234,7 +243,7 @@ public final class Submitter {
         long transactionBytes = transactionQueue.inFlightBytes.get();
         long bulkBytes = bulkQueue.inFlightBytes.get();
         SendQueue queue = null;
-        if (!transactionQueue.isEmpty() && transactionBytes < windowBytes) {
+        if (!transactionQueue.isEmpty() && transactionBytes < windowBytes && creditBytes.get() > 0) {
             queue = transactionQueue;
         } else if (!bulkQueue.isEmpty() && (bulkBytes == 0 || transactionBytes + bulkBytes < windowBytes)) {
             queue = bulkQueue;
@@ -269,6 +278,7 @@ public final class Submitter {
             submissions.add(submission);
             if (queue.equals(transactionQueue)) {
                 transactionBytes += submission.byteCount;
+                creditBytes.addAndGet(-submission.byteCount);
                 queue.inFlightBytes.addAndGet(submission.byteCount);
             } else if (queue.equals(bulkQueue)) {
                 bulkBytes += submission.byteCount;
@@ -278,8 +288,8 @@ public final class Submitter {
         long batchId = nextBatchId;
         nextBatchId = batchId + 1;
         long inFlightBytes = transactionQueue.inFlightBytes.get() + bulkQueue.inFlightBytes.get();
-        pendingBatches.add(
-                new Batch(batchId, epoch, lastFlushNanos, waitNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
+        pendingBatches.add(new Batch(
+                batchId, epoch, lastFlushNanos, waitNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
         cluster.submit(MessageCodec.encodeBatch(batchId, messages));
     }
 

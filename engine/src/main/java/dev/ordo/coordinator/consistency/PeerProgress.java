@@ -75,8 +75,9 @@ public final class PeerProgress {
      */
     public long getMajorityDelayNanos(long nowNanos) {
         long[] delaysNanos = cluster.getSites().stream()
-                .mapToLong(site ->
-                        nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS ? delayNanosBySite[site.id()] : 0)
+                .mapToLong(site -> nowNanos - reportNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS
+                        ? delayNanosBySite[site.id()]
+                        : 0)
                 .sorted()
                 .toArray();
         return delaysNanos.length == 0 ? 0 : delaysNanos[(delaysNanos.length - 1) / 2];
@@ -87,8 +88,7 @@ public final class PeerProgress {
         long oldSeqno = reportedSeqnos.isEmpty() ? 0 : reportedSeqnos.element();
         return cluster.getSites().stream()
                 .filter(site -> site.id() != siteId && nowNanos - advanceNanosBySite[site.id()] < MAX_REPORT_AGE_NANOS)
-                .anyMatch(site ->
-                        reportedSeqnoBySite[site.id()] < oldSeqno);
+                .anyMatch(site -> reportedSeqnoBySite[site.id()] < oldSeqno);
     }
 
     void sendReport(int peerSiteId) {

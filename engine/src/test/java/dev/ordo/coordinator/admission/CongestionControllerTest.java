@@ -119,7 +119,11 @@ class CongestionControllerTest {
             while (!backlog.isEmpty() && (long) inFlight.size() * MESSAGE_BYTES < controller.getWindowBytes()) {
                 bottleneckIdleNanos = Math.max(bottleneckIdleNanos, nowNanos) + 1000 * MILLISECOND / capacityPerSecond;
                 long completionNanos = bottleneckIdleNanos + baseLatencyMillis * MILLISECOND;
-                inFlight.add(new InFlightMessage(nowNanos, nowNanos - backlog.element(), completionNanos, (inFlight.size() + 1L) * MESSAGE_BYTES));
+                inFlight.add(new InFlightMessage(
+                        nowNanos,
+                        nowNanos - backlog.element(),
+                        completionNanos,
+                        (inFlight.size() + 1L) * MESSAGE_BYTES));
                 maxLatencyNanos = Math.max(maxLatencyNanos, completionNanos - backlog.remove());
             }
         }
@@ -141,7 +145,13 @@ class CongestionControllerTest {
             long waitNanos = backlog.isEmpty() ? 0 : nowNanos - backlog.element();
             controller.handleSample(
                     new CongestionController.Sample(
-                            sample, 0, peerDelayMillis * MILLISECOND, waitNanos, true, isPeerLagging, new TrafficShare.Share(1, 1)),
+                            sample,
+                            0,
+                            peerDelayMillis * MILLISECOND,
+                            waitNanos,
+                            true,
+                            isPeerLagging,
+                            new TrafficShare.Share(1, 1)),
                     nowNanos);
             sample = new LatencySample(Long.MAX_VALUE, 0, 0, 0, 0);
         }
