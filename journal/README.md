@@ -37,6 +37,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Nine sites on one machine](one-machine.md)
 - [Triggers](triggers.md)
 - [Deferrable keys](deferrable-keys.md)
+- [Spilling sorts and aggregates](spilling.md)
 - [Online index builds and validation](online-schema-changes.md)
 - [Packet loss between sites](packet-loss.md)
 - [Packets and wake-ups on the commit path](packets-and-wake-ups.md)

@@ -30,3 +30,10 @@ table, and a later action supersedes an `AFTER STATEMENT` that has not fired yet
   between the row types, and replay would have been charged for planning at each change.
 - Arrays have no lower bound, and adding one for `TG_ARGV` would have touched every array function and the stored format. The
   binder shifts its subscripts instead.
+
+## Under load
+
+One run of 30 s on a shared, busy machine: three sites with the rail delays, and 16 clients at each that increment one audited row.
+The column changed its type through a `BEFORE` trigger meanwhile, and the sequencer was killed. No statement got 40001. The row ended at 10,040
+(10,024 acknowledged, 16 in flight at the killed site), and the audit table had each of those values once. Another 48 clients
+swapped 30 seats 9,477 times through a deferrable key, also without a 40001.

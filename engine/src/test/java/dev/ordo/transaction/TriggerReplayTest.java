@@ -136,6 +136,8 @@ class TriggerReplayTest {
                 "CREATE TRIGGER t AFTER INSERT ON stock REFERENCING NEW TABLE AS added EXECUTE FUNCTION copy_sold()",
                 "CREATE CONSTRAINT TRIGGER t AFTER INSERT ON stock FOR EACH ROW EXECUTE FUNCTION copy_sold()",
                 "ALTER TABLE stock ENABLE REPLICA TRIGGER t",
+                "CREATE TRIGGER t BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+                "CREATE TRIGGER t AFTER UPDATE ON stock FOR EACH ROW WHEN (NEW.tableoid > 0) EXECUTE FUNCTION copy_sold()",
                 "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE a text[] := TG_ARGV; BEGIN END'",
                 "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM array_upper(TG_ARGV, 1); END'"
             })

@@ -42,6 +42,22 @@ class SpillTest {
         assertThat(spillSpace.openFileCount).isZero();
     }
 
+    /** A leading key of another type makes the sort compare whole rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "nullif(k % 50, 7) - 25",
+                "nullif(k % 50, 7) DESC NULLS LAST",
+                "CASE i % 4 WHEN 0 THEN 9223372036854775807 - k % 3 WHEN 1 THEN -9223372036854775807 - k % 2 WHEN 2 THEN k END DESC",
+                "CASE i % 3 WHEN 0 THEN 9223372036854775807 - k % 3 WHEN 1 THEN -k END",
+                "left(name, k % 9) || (ARRAY['', 'a', 'þ', 'ÿ', 'Ā', 'ｚ', '😀', NULL])[1 + i % 8] || left(name, k % 2) NULLS FIRST",
+                "date '2000-01-01' + (k - 9000), name DESC"
+            })
+    void abbreviatedKeysKeepTheOrder(String keys) {
+        assertThat(database.query("SELECT i FROM t ORDER BY " + keys))
+                .isEqualTo(database.query("SELECT i FROM t ORDER BY i > 0, " + keys));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

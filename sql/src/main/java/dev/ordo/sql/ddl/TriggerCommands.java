@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class TriggerCommands {
     private static final int MIN_CLUSTER_VERSION = 3;
 
+    private static final Set<String> POSTGRES_TRIGGER_FUNCTIONS =
+            Set.of("suppress_redundant_updates_trigger", "tsvector_update_trigger", "tsvector_update_trigger_column");
+
     private final DdlContext context;
 
     TriggerCommands(DdlContext context) {
@@ -78,6 +81,10 @@ final class TriggerCommands {
     }
 
     private Routine getFunction(QualifiedName name) {
+        if (POSTGRES_TRIGGER_FUNCTIONS.contains(name.name())
+                && context.getCatalog().getRoutines(name, context.searchPath).isEmpty()) {
+            throw SqlException.unsupported("the function " + name.name());
+        }
         Routine function = (Routine) requireNonNull(new ObjectResolver(context)
                 .findObject(new ObjectName(ObjectName.Kind.ROUTINE, name, null, List.of()), false));
         context.access.checkPrivilege(context.getCatalog().getSchema(function.schemaOid()), Privilege.USAGE);

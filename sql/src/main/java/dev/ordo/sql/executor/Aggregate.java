@@ -5,7 +5,6 @@ import com.google.common.collect.PeekingIterator;
 import dev.ordo.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,7 +125,7 @@ public record Aggregate(
         final boolean takesAllRows = calls.stream().anyMatch(AggregateCall::holdsArguments);
 
         final ExternalSorter sorter;
-        private final Comparator<@Nullable Object[]> order =
+        private final RowOrder order =
                 Ordering.createComparator(Ordering.listAscending(List.of(keys)), inputSlots.length);
         private final SqlType[] types = HashKey.getTypes(keys);
         private final Frame frame;

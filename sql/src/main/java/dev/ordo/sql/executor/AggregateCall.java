@@ -5,7 +5,6 @@ import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +108,7 @@ public record AggregateCall(
             }
         }
 
-        private Comparator<@Nullable Object[]> createArgumentOrder() {
+        private RowOrder createArgumentOrder() {
             return Ordering.createComparator(Ordering.listAscending(arguments), 0);
         }
 

@@ -1,10 +1,8 @@
 package dev.ordo.sql.executor;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param slots the slots of input; null if it must not be read ahead, so that nothing spills
  */
 public record Distinct(Operator input, Scalar[] keys, int @Nullable [] slots) implements Operator.Unary {
+    private static final List<Ordering> POSITION_ORDER =
+            Ordering.listAscending(List.of(new Scalar.Constant(Types.INT8, null)));
+
     @Override
     public Cursor open(Frame frame) {
         SqlType[] types = HashKey.getTypes(keys);
@@ -45,8 +46,7 @@ public record Distinct(Operator input, Scalar[] keys, int @Nullable [] slots) im
 
             // A sorted row has savedSlots, the keys and its position.
             private Cursor openRemainder(int[] savedSlots) {
-                Comparator<@Nullable Object[]> keyOrder =
-                        Ordering.createComparator(Ordering.listAscending(List.of(keys)), savedSlots.length);
+                RowOrder keyOrder = Ordering.createComparator(Ordering.listAscending(List.of(keys)), savedSlots.length);
                 ExternalSorter byKey = new ExternalSorter(frame, keyOrder);
                 for (long position = 0; source.next(); position++) {
                     @Nullable Object[] values = Arrays.copyOf(frame.evaluateAll(keys), keys.length + 1);
@@ -57,7 +57,8 @@ public record Distinct(Operator input, Scalar[] keys, int @Nullable [] slots) im
                 }
                 seenKeys.clear();
                 memory.release();
-                ExternalSorter byPosition = new ExternalSorter(frame, Distinct::comparePositions);
+                ExternalSorter byPosition = new ExternalSorter(
+                        frame, Ordering.createComparator(POSITION_ORDER, savedSlots.length + keys.length));
                 Ordering.forEachDistinct(byKey.sortRows(), keyOrder, byPosition::addRow);
                 byKey.close();
                 return byPosition.openCursor(savedSlots);
@@ -71,11 +72,6 @@ public record Distinct(Operator input, Scalar[] keys, int @Nullable [] slots) im
                 }
             }
         };
-    }
-
-    private static int comparePositions(@Nullable Object[] left, @Nullable Object[] right) {
-        return Long.compare(
-                (Long) requireNonNull(left[left.length - 1]), (Long) requireNonNull(right[right.length - 1]));
     }
 
     @Override

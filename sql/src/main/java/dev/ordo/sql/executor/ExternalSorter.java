@@ -1,7 +1,6 @@
 package dev.ordo.sql.executor;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** Sorts rows stably: in memory, or through {@link SortedRuns} once they outgrow it. */
 final class ExternalSorter {
     private final Frame frame;
-    private final Comparator<@Nullable Object[]> order;
+    private final RowOrder order;
     private final MemoryAccount memory;
     private final List<@Nullable Object[]> rows = new ArrayList<>();
     private @Nullable SortedRuns runs;
 
-    ExternalSorter(Frame frame, Comparator<@Nullable Object[]> order) {
+    ExternalSorter(Frame frame, RowOrder order) {
         this.frame = frame;
         this.order = order;
         this.memory = new MemoryAccount(frame.execution);
@@ -42,7 +41,7 @@ final class ExternalSorter {
     /** Keeps only the first rowCount of the rows in memory, and returns the last of those. */
     @Nullable
     Object[] retainFirstRows(int rowCount) {
-        rows.sort(order);
+        order.sortRows(rows);
         rows.subList(rowCount, rows.size()).clear();
         memory.release();
         rows.forEach(memory::addRow);
@@ -52,7 +51,7 @@ final class ExternalSorter {
     /** Ends the input, and returns its rows in order. */
     Iterator<@Nullable Object[]> sortRows() {
         if (runs == null) {
-            rows.sort(order);
+            order.sortRows(rows);
             return rows.iterator();
         }
         spillRows(runs);

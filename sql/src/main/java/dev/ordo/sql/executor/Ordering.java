@@ -1,6 +1,5 @@
 package dev.ordo.sql.executor;
 
-import dev.ordo.sql.type.Values;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -11,26 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** One key of a sort order. */
 public record Ordering(Scalar expression, boolean isDescending, boolean isNullsFirst) {
     /** Returns the order of arrays that hold the values of keys from index offset on. */
-    static Comparator<@Nullable Object[]> createComparator(List<Ordering> keys, int offset) {
-        Ordering[] orderings = keys.toArray(new Ordering[0]);
-        List<Comparator<Object>> comparators = keys.stream()
-                .map(key -> Values.getComparator(key.expression.getType()))
-                .toList();
-        return (leftRow, rightRow) -> {
-            for (int i = 0; i < orderings.length; i++) {
-                Object left = leftRow[offset + i];
-                Object right = rightRow[offset + i];
-                if (left != null && right != null) {
-                    int order = comparators.get(i).compare(left, right);
-                    if (order != 0) {
-                        return (order < 0) == orderings[i].isDescending ? 1 : -1;
-                    }
-                } else if (left != null || right != null) {
-                    return (left == null) == orderings[i].isNullsFirst ? -1 : 1;
-                }
-            }
-            return 0;
-        };
+    static RowOrder createComparator(List<Ordering> keys, int offset) {
+        return new RowOrder(keys, offset);
     }
 
     /** Returns the ascending order of each of expressions. */

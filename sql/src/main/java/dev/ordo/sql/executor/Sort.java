@@ -1,7 +1,6 @@
 package dev.ordo.sql.executor;
 
 import dev.ordo.sql.type.Types;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +19,11 @@ public record Sort(Operator input, List<Ordering> keys, int[] slots, Scalar limi
     public Cursor open(Frame frame) {
         long keptCount = Math.min(Operators.Limit.evaluateLimit(limit, frame), Integer.MAX_VALUE)
                 + Math.min(Operators.Limit.evaluateOffset(offset, frame), Integer.MAX_VALUE);
-        Comparator<@Nullable Object[]> order = Ordering.createComparator(keys, slots.length);
+        RowOrder order = Ordering.createComparator(keys, slots.length);
         ExternalSorter sorter = new ExternalSorter(frame, order);
         @Nullable Object[] lastRow = null;
         @Nullable Object[] lastKeptRow = null;
-        Comparator<@Nullable Object[]> inputOrder =
-                Ordering.createComparator(keys.subList(0, presortedKeyCount), slots.length);
+        RowOrder inputOrder = Ordering.createComparator(keys.subList(0, presortedKeyCount), slots.length);
         try (Cursor source = input.open(frame)) {
             while (source.next()) {
                 @Nullable Object[] row = Ordering.appendKeys(frame.saveSlots(slots), keys, frame);

@@ -4,7 +4,6 @@ import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -17,13 +16,13 @@ final class SortedRuns {
     private record Block(long position, int length) {}
 
     private final Frame frame;
-    private final Comparator<@Nullable Object[]> order;
+    private final RowOrder order;
     private final SpillSpace.SpillFile file;
     private final List<List<Block>> runs = new ArrayList<>();
     private long fileLength;
 
     /** Requires {@link MemoryAccount#shouldSpill}. */
-    SortedRuns(Frame frame, Comparator<@Nullable Object[]> order) {
+    SortedRuns(Frame frame, RowOrder order) {
         this.frame = frame;
         this.order = order;
         this.file = frame.execution.createSpillFile();
@@ -32,7 +31,7 @@ final class SortedRuns {
 
     /** Sorts rows, and writes them as the next run. */
     void writeRun(List<@Nullable Object[]> rows) {
-        rows.sort(order);
+        order.sortRows(rows);
         List<Block> blocks = new ArrayList<>();
         ByteWriter out = new ByteWriter(2 * BLOCK_BYTES);
         for (int i = 0; i < rows.size(); i++) {

@@ -3,9 +3,11 @@ package dev.ordo.sql.planner;
 import com.google.common.base.Suppliers;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
@@ -57,6 +59,9 @@ final class TriggerCompiler {
                 int index = List.of("old", "new").indexOf(qualifier != null ? qualifier : name);
                 if (index < 0) {
                     return null;
+                }
+                if (Column.SYSTEM_NAMES.contains(name) && table.findColumn(name) == null) {
+                    throw SqlException.unsupported("the system column " + name);
                 }
                 Scalar record = new Scalar.Parameter(rowType, index);
                 return qualifier == null
