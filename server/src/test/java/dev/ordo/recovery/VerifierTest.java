@@ -100,13 +100,36 @@ class VerifierTest {
         await().until(lineageSiteIds::isEmpty);
     }
 
-    /** Runs one site for each of {@code values}, which is the value of its only row, and returns site 1's verdicts. */
-    private List<Verdict> verifySites(int configuredSiteCount, int... values) throws InterruptedException {
-        Configuration configuration = new Configuration(
+    @Test
+    void judgesReplicasWithoutCountingThem() {
+        var round = new VerificationRound(1, createConfiguration(3), List.of(64, 65, 66), 0);
+        Map.of(1, "right", 64, "right", 65, "wrong", 66, "wrong")
+                .forEach((id, checksum) -> round.recordChecksum(id, new StateChecksum(1, 1, checksum), 0));
+        assertThat(round.getVerdict(1)).isEqualTo(Verdict.NO_MAJORITY);
+        assertThat(round.requiresReplacement(65)).isFalse();
+        round.recordChecksum(2, new StateChecksum(1, 1, "right"), 0);
+        assertThat(round.createReport().sites())
+                .extracting(SiteResult::verdict)
+                .containsExactly(
+                        Verdict.MATCH,
+                        Verdict.MATCH,
+                        Verdict.NO_ANSWER,
+                        Verdict.MATCH,
+                        Verdict.DIFFERS,
+                        Verdict.DIFFERS);
+    }
+
+    private static Configuration createConfiguration(int siteCount) {
+        return new Configuration(
                 1,
-                IntStream.rangeClosed(1, configuredSiteCount)
+                IntStream.rangeClosed(1, siteCount)
                         .mapToObj(id -> new Configuration.Site(id, true, ""))
                         .toList());
+    }
+
+    /** Runs one site for each of {@code values}, which is the value of its only row, and returns site 1's verdicts. */
+    private List<Verdict> verifySites(int configuredSiteCount, int... values) throws InterruptedException {
+        Configuration configuration = createConfiguration(configuredSiteCount);
         List<MemoryStore> stores = new ArrayList<>();
         for (int value : values) {
             MemoryStore store = new MemoryStore();

@@ -35,6 +35,21 @@ class DatabaseSimulationTest {
     }
 
     @Test
+    void keepsPromisesAtReplicasAndInTheChangeStream() {
+        LongAdder replicaCommitCount = new LongAdder();
+        LongAdder changeCount = new LongAdder();
+        SeedRunner.runSeeds(100, seed -> {
+            RandomSimulation simulation = new RandomSimulation(seed, SqlApplication::createWithReplicas);
+            simulation.run();
+            SqlApplication application = (SqlApplication) simulation.getApplication();
+            replicaCommitCount.add(application.checker.replicaCommitCount);
+            changeCount.add(application.replicas.getStreamedChangeCount());
+        });
+        assertThat(replicaCommitCount.sum()).as("commits at replicas").isPositive();
+        assertThat(changeCount.sum()).as("streamed changes").isPositive();
+    }
+
+    @Test
     void givesOneTracePerSeed() {
         for (long seed = 1; seed <= 20; seed++) {
             assertThat(simulate(seed)).isEqualTo(simulate(seed)).isNotEqualTo(simulate(-seed));

@@ -11,6 +11,7 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.transaction.Engine;
@@ -48,7 +49,7 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     private final SimulatedCluster cluster;
     private final SiteProcess process;
     private final Consumer<DecodedEntry> applyListener;
-    private final MemoryStore store;
+    final MemoryStore store;
     private final long wallClockSkewMicros;
     private final ArrayDeque<DecodedEntry> optimisticEntries = new ArrayDeque<>();
 
@@ -106,6 +107,10 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
 
     @Override
     public void sendToPeer(int siteId, byte[] message) {
+        if (ReplicaTable.isReplicaId(siteId)) {
+            ((SqlApplication) cluster.application).replicas.routeReport(process.site.id, siteId, message);
+            return;
+        }
         cluster.network.transmit(process.site.id, siteId, Channel.CONTROL, message, () -> {
             SiteProcess peer = cluster.findProcess(siteId);
             if (peer != null && peer.replica instanceof EngineReplica replica) {

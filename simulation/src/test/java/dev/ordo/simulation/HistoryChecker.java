@@ -6,6 +6,7 @@ import dev.ordo.simulation.TableModel.Result;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
+import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.statemachine.StateMachine;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ final class HistoryChecker {
     private record Commit(Attempt attempt, long seqno, List<Result> results) {}
 
     int replayCount;
+    int replicaCommitCount;
 
     /** The checkouts that committed although their escrow value had changed. */
     int escrowCommitCount;
@@ -72,7 +74,8 @@ final class HistoryChecker {
                     && commit.requestKey() != null
                     && (outcome instanceof Outcome.Applied || outcome instanceof Outcome.Replayed)) {
                 replayCount += outcome instanceof Outcome.Replayed ? 1 : 0;
-                AttemptId id = new AttemptId(ByteBuffer.wrap(commit.requestKey()), entry.getOriginSiteId());
+                AttemptId id = new AttemptId(ByteBuffer.wrap(commit.requestKey()), entry.getOriginId());
+                replicaCommitCount += ReplicaTable.isReplicaId(id.siteId()) ? 1 : 0;
                 recordCommit(attempts.get(id), entry.getSeqno());
             }
         }

@@ -3,14 +3,20 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
 import dev.ordo.transaction.EngineConfig;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.rocksdb.Checkpoint;
 
 /** The whole database: an {@link EngineReplica} at each site, and {@link SqlClient}s that move between the sites. */
 final class SqlApplication implements Application {
     final HistoryChecker checker;
+    final SimulatedReplicas replicas;
+    final Map<Long, Entry> entriesBySeqno = new HashMap<>();
 
     private final SimulatedCluster cluster;
     private final List<SqlClient> clients = new ArrayList<>();
@@ -29,6 +35,7 @@ final class SqlApplication implements Application {
         EventLoop loop = cluster.loop;
         this.cluster = cluster;
         this.checker = new HistoryChecker(loop);
+        this.replicas = new SimulatedReplicas(cluster, this);
         this.batchIntervalNanos = loop.drawDuration(MILLISECOND, 30 * MILLISECOND);
         this.isEarlyAbortEnabled = loop.drawChance(0.7);
         this.isOracleEnabled = loop.drawChance(0.3);
@@ -46,13 +53,15 @@ final class SqlApplication implements Application {
 
     @Override
     public Replica startReplica(SiteProcess process, Checkpoint checkpoint) {
-        EngineConfig config =
-                new EngineConfig(process.site.id, batchIntervalNanos, isEarlyAbortEnabled, isOracleEnabled);
+
         return new EngineReplica(
                 cluster,
                 process,
-                entry -> checker.recordApplied(process.site.id, entry),
-                config,
+                entry -> {
+                    entriesBySeqno.putIfAbsent(entry.getSeqno(), entry.getEntry());
+                    checker.recordApplied(process.site.id, entry);
+                },
+                createConfig(process.site.id),
                 (EngineReplica.StoreCheckpoint) checkpoint);
     }
 
@@ -71,8 +80,27 @@ final class SqlApplication implements Application {
         return clients.stream().allMatch(SqlClient::isIdle);
     }
 
+    static SqlApplication createWithReplicas(SimulatedCluster cluster) {
+        SqlApplication application = new SqlApplication(cluster, cluster.loop.drawChance(0.2));
+        application.replicas.scheduleStep();
+        return application;
+    }
+
+    EngineConfig createConfig(int id) {
+        return new EngineConfig(id, batchIntervalNanos, isEarlyAbortEnabled, isOracleEnabled);
+    }
+
+    List<SqlServer> listServers() {
+        return Stream.<SqlServer>concat(
+                        cluster.getProcesses().stream()
+                                .filter(process -> process.replica != null)
+                                .map(SqlServer.OfSite::new),
+                        replicas.processesById.values().stream())
+                .toList();
+    }
+
     private SqlClient createClient() {
-        SqlClient client = new SqlClient(cluster, checker, "client-" + clients.size(), idCount, usesEscrow);
+        SqlClient client = new SqlClient(cluster, this, "client-" + clients.size(), idCount, usesEscrow);
         clients.add(client);
         return client;
     }

@@ -39,6 +39,7 @@ final class SqlClient {
 
     private final SimulatedCluster cluster;
     private final EventLoop loop;
+    private final SqlApplication application;
     private final HistoryChecker checker;
     private final String identity;
     private final int idCount;
@@ -50,11 +51,12 @@ final class SqlClient {
     private Execution execution;
     private boolean isStopped;
 
-    SqlClient(SimulatedCluster cluster, HistoryChecker checker, String identity, int idCount, boolean usesEscrow) {
+    SqlClient(SimulatedCluster cluster, SqlApplication application, String identity, int idCount, boolean usesEscrow) {
         this.usesEscrow = usesEscrow;
         this.cluster = cluster;
         this.loop = cluster.loop;
-        this.checker = checker;
+        this.application = application;
+        this.checker = application.checker;
         this.identity = identity;
         this.idCount = idCount;
         this.moveProbability = loop.drawChance(0.5) ? 0.02 : 0.5;
@@ -94,7 +96,7 @@ final class SqlClient {
         List<Operation> operations =
                 List.of(new Operation(Statement.READ_ALL, 0, 0, 0), new Operation(Statement.UPSERT, 0, 0, 1));
         Attempt attempt = new Attempt(identity + "-" + requestCount++, process.site.id, operations, false);
-        new Execution(process, attempt, ReadConsistency.SESSION, 0, end -> {
+        new Execution(new SqlServer.OfSite(process), attempt, ReadConsistency.SESSION, 0, end -> {
                     if (end == End.COMMITTED) {
                         onSuccess.run();
                     } else {
@@ -106,18 +108,21 @@ final class SqlClient {
 
     private void startAttempt(
             String requestId, List<Operation> operations, boolean undoesFirstOperation, Set<Integer> triedSiteIds) {
-        List<SiteProcess> processes = cluster.getProcesses().stream()
-                .filter(process -> process.replica != null && !triedSiteIds.contains(process.site.id))
+        List<SqlServer> processes = application.listServers().stream()
+                .filter(process -> !triedSiteIds.contains(process.getId()))
                 .toList();
         if (processes.isEmpty()) {
             scheduleTransaction();
             return;
         }
-        SiteProcess process = cluster.findProcess(siteId);
-        if (process == null || !processes.contains(process) || loop.drawChance(moveProbability)) {
+        SqlServer process = processes.stream()
+                .filter(server -> server.getId() == siteId)
+                .findAny()
+                .orElse(null);
+        if (process == null || loop.drawChance(moveProbability)) {
             process = processes.get(loop.random.nextInt(processes.size()));
         }
-        siteId = process.site.id;
+        siteId = process.getId();
         triedSiteIds.add(siteId);
         ReadConsistency consistency = loop.drawChance(0.7)
                 ? ReadConsistency.SESSION
@@ -148,7 +153,7 @@ final class SqlClient {
 
     /** One attempt's session. The first {@code receivedCount} results reach the client; the others are pipelined. */
     private final class Execution extends SystemClient {
-        private final SiteProcess process;
+        private final SqlServer process;
         private final Attempt attempt;
         private final ReadConsistency consistency;
         private final int receivedCount;
@@ -163,7 +168,7 @@ final class SqlClient {
         private long answeredNanos = loop.getNowNanos();
 
         Execution(
-                SiteProcess process,
+                SqlServer process,
                 Attempt attempt,
                 ReadConsistency consistency,
                 int receivedCount,
@@ -197,8 +202,7 @@ final class SqlClient {
         }
 
         private void beginTransaction(String requestId) {
-            transaction = ((EngineReplica) process.replica)
-                    .engine
+            transaction = process.getEngine()
                     .openConnection(this)
                     .beginTransaction(new TransactionOptions(consistency, 0, requestId, false));
         }
@@ -306,7 +310,7 @@ final class SqlClient {
         }
 
         private void reportAnswer(String sqlState) {
-            cluster.answerListener.accept(new Answer(process.site.id, answeredNanos, loop.getNowNanos(), sqlState));
+            cluster.answerListener.accept(new Answer(process.getId(), answeredNanos, loop.getNowNanos(), sqlState));
         }
 
         private void createTable() {
