@@ -35,6 +35,17 @@ class FaultToleranceTest {
         }
     }
 
+    @Test
+    void keepsPromisesAtAReplicaAndInTheChangeStream() throws Exception {
+        try (var sites = TestCluster.start(DelayMatrix.createDefault(3), FaultTestRun.CLUSTER_SETTINGS)) {
+            sites.getCluster().addReplicas(1);
+            var plan = new FaultTestRun.Plan(List.of(Scenario.REPLICA_KILL_UPSTREAM), 1, 50, 2, 1);
+            var test = new FaultTestRun(
+                    sites.getCluster(), plan, sites.getDirectory().resolve("history"), System.out);
+            assertThat(test.run(2)).isEmpty();
+        }
+    }
+
     /** Sites use only TCP if the system limits their receive buffers to less. */
     private static boolean permitsDatagrams() throws IOException {
         try (var socket = new DatagramSocket(null)) {

@@ -25,25 +25,29 @@ class SubscriberTest {
             CREATE TABLE events (name text, class class)""";
 
     @Test
-    void copiesUnderLoadAndFollowsChangesAtAnotherSite() throws Exception {
-        try (var sites = TestCluster.start(3);
-                Connection client = sites.connect(2);
+    void copiesUnderLoadAndFollowsChanges() throws Exception {
+        try (var sites = TestCluster.start(1);
+                Connection client = sites.connect(1);
                 Connection subscriber = PostgresServer.connectToNewDatabase()) {
             Jdbc.execute(subscriber, SCHEMA);
             Jdbc.execute(client, SCHEMA);
             Jdbc.execute(client, "SET TimeZone = 'UTC'; ALTER TABLE trips ALTER sold SET (escrow = true)");
             Jdbc.execute(client, "INSERT INTO trips SELECT n, n FROM generate_series(1, 12000) n");
+            Jdbc.execute(client, """
+                    CREATE FUNCTION log_refund() RETURNS trigger LANGUAGE plpgsql
+                        AS $$ BEGIN INSERT INTO events VALUES ('refund ' || old.id); RETURN old; END $$;
+                    CREATE TRIGGER log_refund AFTER DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION log_refund()""");
             Jdbc.execute(client, "CREATE PUBLICATION everything FOR ALL TABLES");
             var isStopped = new AtomicBoolean();
             try (var executor = Executors.newCachedThreadPool()) {
-                var sellers = Stream.of(2, 3, 3)
-                        .map(site -> executor.submit(() -> sellSeats(sites, site, isStopped)))
+                var sellers = Stream.generate(() -> executor.submit(() -> sellSeats(sites, isStopped)))
+                        .limit(3)
                         .toList();
                 try {
                     Jdbc.execute(
                             subscriber,
-                            "CREATE SUBSCRIPTION copy CONNECTION 'host=127.0.0.1,127.0.0.1 port=%d,%d dbname=ordo user=ordo password=%s' PUBLICATION everything"
-                                    .formatted(sites.getPort(1), sites.getPort(3), TestCluster.PASSWORD));
+                            "CREATE SUBSCRIPTION copy CONNECTION 'host=127.0.0.1 port=%d dbname=ordo user=ordo password=%s' PUBLICATION everything"
+                                    .formatted(sites.getPort(1), TestCluster.PASSWORD));
                     waitForResult(subscriber, "SELECT DISTINCT srsubstate FROM pg_subscription_rel", List.of("r"));
                 } finally {
                     isStopped.set(true);
@@ -56,7 +60,6 @@ class SubscriberTest {
                     .containsExactly("t");
             waitForEqualRows(client, subscriber);
 
-            sites.getCluster().stopSite(1);
             for (String sql : List.of(
                     "INSERT INTO tickets SELECT n + 0.50, n, '{first,NULL}', now(), '{\"a\": \"ü\"}', '\\x00ff' FROM generate_series(1, 9) n",
                     "DELETE FROM trips WHERE id = 9; UPDATE tickets SET id = -id WHERE trip = 2",
@@ -78,10 +81,9 @@ class SubscriberTest {
         }
     }
 
-    private static int sellSeats(TestCluster sites, int site, AtomicBoolean isStopped)
-            throws SQLException, IOException {
+    private static int sellSeats(TestCluster sites, AtomicBoolean isStopped) throws SQLException, IOException {
         int saleCount = 0;
-        try (Connection connection = sites.connect(site, "seller-" + site)) {
+        try (Connection connection = sites.connect(1)) {
             for (; !isStopped.get() || saleCount < 50; saleCount++) {
                 Jdbc.execute(
                         connection,

@@ -167,6 +167,9 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 MessageDispatcher.dispatchDuringStream(reader, sender);
                 startIdleTimeout();
             }
+            if (isDraining) {
+                throw createShutdownError();
+            }
         } catch (SqlException e) {
             closeWithError(e);
         }
@@ -212,10 +215,14 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 && (handledMessageCount >= MIN_BATCH_MESSAGES || MessageDispatcher.startsQuery(reader, session));
     }
 
+    private static SqlException createShutdownError() {
+        return new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
+    }
+
     private void awaitInput() {
         sendOutput();
         if (isDraining && session.isIdle()) {
-            throw new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the site is shutting down");
+            throw createShutdownError();
         }
         if (!channel.isWritable()) {
             state = State.AWAITING_WRITABILITY;

@@ -1,9 +1,9 @@
 package dev.ordo.simulation;
 
-import dev.ordo.coordinator.commit.Futures;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 
 import dev.ordo.broadcast.Channel;
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
@@ -125,9 +125,11 @@ final class SimulatedReplicas {
         Transaction transaction = site.engine
                 .openConnection(new SystemClient("administrator"))
                 .beginTransaction(TransactionOptions.DEFAULT);
-        Futures.whenDone(transaction.awaitReady(), _ -> site.schedule(() -> createPublication(transaction), 0)); }
+        Futures.whenDone(transaction.awaitReady(), _ -> site.schedule(() -> createPublication(transaction), 0));
+    }
 
-private void createPublication(Transaction transaction) { try {
+    private void createPublication(Transaction transaction) {
+        try {
             transaction.execute(
                     transaction.prepare("CREATE PUBLICATION everything FOR ALL TABLES", List.of(), ReadMode.BLOCKING),
                     new Object[0],

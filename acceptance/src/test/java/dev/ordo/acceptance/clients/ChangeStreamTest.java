@@ -107,7 +107,9 @@ class ChangeStreamTest extends SingleSiteFixture {
             reader.confirmPosition((firstEnd + large.endPosition()) / 2);
         }
         assertThat(large.changes()).hasSize(30_000);
+        PgOutputReader interrupted = startStream(large.endPosition());
         cluster.getCluster().restartSite(1);
+        assertThatThrownBy(() -> readCommit(interrupted)).isInstanceOf(SQLException.class);
         cluster.getCluster().waitUntilActive(1);
         client = cluster.connect(1);
         consumer = connectConsumer();

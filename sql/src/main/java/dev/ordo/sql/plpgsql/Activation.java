@@ -63,6 +63,9 @@ final class Activation {
         this.execution = execution;
         this.types = compilation.types;
         this.values = new Object[types.size()];
+        if (compilation.minClusterVersion > 0) {
+            execution.denyReplayBefore(compilation.minClusterVersion, "the type of a variable");
+        }
         setFound(false);
     }
 

@@ -40,6 +40,9 @@ final class Compilation {
     @Nullable
     TriggerVariables triggerVariables;
 
+    /** The cluster version from which all sites know the types. */
+    int minClusterVersion;
+
     boolean hasDynamicRecord;
     Variables.Precedence precedence = Variables.Precedence.ERROR;
     private int nestingDepth;
@@ -63,6 +66,7 @@ final class Compilation {
         }
         Variable variable = new Variable(name, label, types.size(), type, isConstant, isNotNull, lastVariable);
         types.add(type);
+        minClusterVersion = Math.max(minClusterVersion, Types.getMinClusterVersion(type));
         hasDynamicRecord |= variable.isDynamic();
         lastVariable = variable;
         return variable;
