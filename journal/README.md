@@ -51,6 +51,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Replay: committing the transactions that fail certification](replay.md)
 - [The replayable subset](replayable-subset.md)
 - [Replicas: the order or the net writes, and whose lease](replicas.md)
+- [The change stream: where it is stored, and what a position is](change-stream.md)
 - [Whose request id it is, and for how long](request-id-ownership.md)
 - [The cost of a client request, and the tail at the peak](request-path.md)
 - [Rolled-back disks, clones and the last good copy](rollbacks-and-last-copies.md)

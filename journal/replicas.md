@@ -25,7 +25,7 @@ anyway, and built net writes only in the benchmark:
 - A replica computes the outcomes and replayed results of its own commits, and compares its digest with the sites'.
 - The [archive](archive.md) can use the same stream.
 
-The price is that a replica must implement the cluster version. A change stream for other systems still needs net writes, and is not built.
+The price is that a replica must implement the cluster version. The [change stream](change-stream.md) for other systems is separate.
 
 ## Whose lease
 
@@ -56,4 +56,22 @@ no reports. 100 real processes were not run.
 | From pausing it | 0.52 s |
 | A site's CPU for two replicas, at 3,000 updates/s (threads `ordo-feed` and `ordo-bulk*`) | 0.16 cores |
 
-Each feed polls every 2 ms, so that cost grows with the number of direct followers. Chains keep it off the site.
+## A tree
+
+Each feed polls every 2 ms, and a direct follower cost its site 0.08 to 0.11 cores, mostly in wake-ups. With 100 replicas on nine sites,
+that is a core of each. A longer interval would delay every commit at a replica, and chains had to be configured by hand. Now an upstream keeps
+its two lowest ids, and sends each other follower to one of those. It feeds that follower until it has moved, so an unreachable replica loses nothing.
+
+Twelve replicas of one site, as many as 108 on nine sites, formed a tree of five levels. Four of them took 1,000 updates and 2,000 reads a second.
+
+| | |
+| --- | --- |
+| The site's CPU for all twelve (`ordo-feed`, `ordo-bulk*`) | 0.26 cores; 0.27 for two replicas in another run, at 3,000 updates/s |
+| Longest time without a commit, with that site killed | 0.31 and 0.41 s at its followers; 0.30 and 0.41 s two levels below |
+| Replicas that changed their upstream | Those two, so the WAN carries the order twice |
+
+The 15 processes overloaded the machine while they compiled, so this run says nothing about latency. The links of local replicas have no delay: over
+a WAN, a new connection takes about three round trips more. Each replica's batches are entries of their own, so updates that are spread over many
+replicas make more and smaller entries. That cost is not measured.
+
+With the fence against late payloads removed, 1 of 100 simulation seeds with replicas failed.
