@@ -122,6 +122,14 @@ class ChangeStreamTest extends SingleSiteFixture {
     }
 
     @Test
+    void appliesUnsortedAndRepeatedWritesOfALargeTransactionWithoutASlot() throws Exception {
+        query("SELECT pg_drop_replication_slot('slot')");
+        query(
+                "INSERT INTO seats SELECT -n FROM generate_series(1, 12000) n; UPDATE seats SET holder = 'a'; DELETE FROM seats WHERE id % 2 = 0");
+        assertThat(query("SELECT count(*) || ' ' || count(holder) FROM seats")).isEqualTo("6000 6000");
+    }
+
+    @Test
     void startsAtTheExportedSnapshot() throws Exception {
         query("INSERT INTO seats VALUES (1)");
         var slot = consumer.createStatement().executeQuery("CREATE_REPLICATION_SLOT other TEMPORARY LOGICAL pgoutput");
