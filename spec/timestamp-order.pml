@@ -2,7 +2,8 @@
  * Timestamp order within one view, for spin. broadcast.pml assumes that a view has one log, which only grows. This
  * model checks that assumption when any site may extend the log by merging lanes.
  *
- * There are three lanes; SEQUENCER owns one. A merging site has any prefix of the view's log, and knows any earlier
+ * There are three lanes. The sequencer writes its own and at most one other. Clocks and offsets are arbitrary.
+ * A merging site has any prefix of the view's log, and knows any earlier
  * state of each lane, which covers lost, late and reordered updates, log repair and crashes. The sequencer closes the
  * phase, and then assigns seqnos in any order, while the other sites may still stamp and merge.
  *
@@ -15,6 +16,7 @@
 #define LANE_COUNT 3
 #define MAX_PAYLOADS 2
 #define SEQUENCER 1
+#define IS_SEQUENCER_LANE(id) (id == SEQUENCER || id == delegated_lane)
 
 typedef Lane {
     byte bound;
@@ -25,6 +27,7 @@ typedef Lane {
 Lane lanes[LANE_COUNT];
 byte view_log[LANE_COUNT * MAX_PAYLOADS];   /* the origin of each entry that some site has appended */
 byte length;
+byte delegated_lane;                        /* a further lane that the sequencer writes, or its own */
 bit is_closed;
 bit is_assigning;
 byte assigned_length;                       /* the length of the sequencer's own log, while it assigns seqnos */
@@ -52,7 +55,7 @@ inline find_first_lane(knows_own_lane) {
     for (lane : 0 .. LANE_COUNT - 1) {
         known_bound = lanes[lane].bound;
         do
-        :: known_bound > 0 && !(knows_own_lane && lane == SEQUENCER) -> known_bound--
+        :: known_bound > 0 && !(knows_own_lane && IS_SEQUENCER_LANE(lane)) -> known_bound--
         :: break
         od;
         ordered_count = 0;
@@ -92,7 +95,7 @@ inline advance_lane() {
 #ifdef BUG_RAISE_BOUND_AFTER_CLOSING
     :: lanes[lane].bound < MAX_TIME ->
 #else
-    :: lanes[lane].bound < MAX_TIME && !(lane == SEQUENCER && is_closed) ->
+    :: lanes[lane].bound < MAX_TIME && !(IS_SEQUENCER_LANE(lane) && is_closed) ->
 #endif
 #ifndef BUG_STAMP_AT_PUBLISHED_BOUND
         lanes[lane].bound++;
@@ -111,6 +114,7 @@ inline advance_lane() {
 }
 
 init {
+    select (delegated_lane : 0 .. LANE_COUNT - 1);
     do
     :: atomic { advance_lane(); clear_step() }
     :: atomic {
@@ -129,7 +133,7 @@ init {
 #ifdef BUG_ASSIGN_BEFORE_OWN_BOUND
         :: !is_first_stamped ->
 #else
-        :: !is_first_stamped && first_lane == SEQUENCER ->
+        :: !is_first_stamped && IS_SEQUENCER_LANE(first_lane) ->
 #endif
             assert(prefix_length == length);
             is_assigning = true;

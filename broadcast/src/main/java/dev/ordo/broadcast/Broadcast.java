@@ -90,7 +90,7 @@ public final class Broadcast {
         election = new Election(site, peers, log, disk, vote);
         delivery = new Delivery(site, log, disk, listener, recoveredLog);
         pacing = new BatchPacing(site, peers, log, disk);
-        outbox = new Outbox(site, peers, log, election);
+        outbox = new Outbox(site, peers, log);
         submissions = new Submissions(site, peers, outbox, log, pool, election);
         sequencer = new Sequencer(site, peers, log, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
@@ -252,7 +252,7 @@ public final class Broadcast {
         delayNanos = Math.min(delayNanos, sequencer.flush(pacing.getFactor()));
         disk.writeEntries();
         stability.flush();
-        delayNanos = Math.min(delayNanos, outbox.flush(timestampOrder.getLaneSet()));
+        delayNanos = Math.min(delayNanos, outbox.flush(timestampOrder.getStampers()));
         delivery.flush();
         return Math.min(delayNanos, nextTimerNanos - site.getNowNanos());
     }

@@ -1,7 +1,8 @@
 package dev.ordo.broadcast;
 
-import dev.ordo.broadcast.Message.LaneUpdate;
+import dev.ordo.broadcast.Message.LaneStamps;
 import dev.ordo.broadcast.Message.Stamp;
+import java.util.Collection;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +22,24 @@ final class Lane {
 
     private long lastCounter;
 
+    /** {@link #lastCounter} at the last call of {@link #takeOverdueStamps}, and at the one before. */
+    private long sampledCounter;
+
+    private long overdueCounter;
+
     Lane(int siteId) {
         this.siteId = siteId;
     }
 
-    void recordUpdate(LaneUpdate update) {
+    void recordUpdate(LaneStamps update, long updateBoundMicros) {
         incarnation = update.incarnation();
         long counter = update.previousCounter();
         for (Stamp stamp : update.stamps()) {
             stamps.put(counter, stamp);
             counter = stamp.counter();
         }
-        if (update.boundMicros() > boundMicros) {
-            boundMicros = update.boundMicros();
+        if (updateBoundMicros > boundMicros) {
+            boundMicros = updateBoundMicros;
             lastCounter = counter;
         }
     }
@@ -42,6 +48,14 @@ final class Lane {
     @Nullable
     Stamp findNextStamp(OrderState state) {
         return incarnation == state.getIncarnation(siteId) ? stamps.get(state.getCounter(siteId)) : null;
+    }
+
+    /** Returns, once, the stamps after {@code state} that were known at the previous call. */
+    Collection<Stamp> takeOverdueStamps(OrderState state) {
+        long firstKey = Math.min(Math.max(overdueCounter, state.getCounter(siteId)), sampledCounter);
+        overdueCounter = sampledCounter;
+        sampledCounter = lastCounter;
+        return stamps.subMap(firstKey, overdueCounter).values();
     }
 
     /** Returns the least timestamp that the origin's first payload after {@code state} can have. */

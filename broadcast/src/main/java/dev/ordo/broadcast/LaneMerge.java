@@ -1,5 +1,6 @@
 package dev.ordo.broadcast;
 
+import dev.ordo.broadcast.Message.LaneStamps;
 import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.MissingPayload;
 import dev.ordo.broadcast.Message.PayloadId;
@@ -23,7 +24,6 @@ final class LaneMerge {
 
     private long mergedMicros = Lane.UNKNOWN_MICROS;
     private int boundingSiteId;
-    private long missingSeqno;
     private long requestDeadlineNanos;
 
     LaneMerge(LocalSite site, ReplicatedLog log, PayloadPool pool, PayloadFetcher fetcher, Phase phase) {
@@ -35,11 +35,10 @@ final class LaneMerge {
         this.lanes = SiteSet.toList(phase.laneSet()).stream().map(Lane::new).toList();
     }
 
-    void recordUpdate(int siteId, LaneUpdate update) {
-        for (Lane lane : lanes) {
-            if (lane.siteId == siteId) {
-                lane.recordUpdate(update);
-            }
+    void recordUpdate(LaneUpdate update) {
+        for (LaneStamps stamps : update.lanes()) {
+            int index = Long.bitCount(phase.laneSet() & (SiteSet.of(stamps.originSiteId()) - 1));
+            lanes.get(index).recordUpdate(stamps, update.boundMicros());
         }
     }
 
@@ -83,27 +82,36 @@ final class LaneMerge {
         mergedMicros = firstMicros;
         Stamp stamp = firstLane.findNextStamp(state);
         if (stamp == null) {
-            boundingSiteId = firstLane.siteId;
+            boundingSiteId = phase.getStamper(firstLane.siteId).siteId();
             return false;
         }
         PayloadId id = new PayloadId(firstLane.siteId, state.getIncarnation(firstLane.siteId), stamp.counter());
         Payload payload = pool.find(id);
         if (payload == null) {
-            requestPayload(new MissingPayload(state.getSeqno() + 1, id));
+            requestPayloads(state);
             return false;
         }
         log.append(new Entry(state.getSeqno() + 1, phase.view(), stamp.stableSeqno(), payload));
         return true;
     }
 
-    /** Requests an overdue payload once. */
-    private void requestPayload(MissingPayload missing) {
-        if (missingSeqno != missing.seqno()) {
-            missingSeqno = missing.seqno();
-            requestDeadlineNanos = site.getNowNanos() + fetcher.getTimeoutNanos();
-        } else if (site.getNowNanos() >= requestDeadlineNanos && missing.id().originSiteId() != site.id) {
-            requestDeadlineNanos = Long.MAX_VALUE;
-            fetcher.requestPayloads(List.of(missing), missing.id().originSiteId());
+    /** Requests each stamped payload that is overdue, once, from its stamper. A nearer site may be the failed origin. */
+    private void requestPayloads(OrderState state) {
+        if (site.getNowNanos() < requestDeadlineNanos) {
+            return;
+        }
+        requestDeadlineNanos = site.getNowNanos() + fetcher.getTimeoutNanos();
+        for (Lane lane : lanes) {
+            List<MissingPayload> missingPayloads = lane.takeOverdueStamps(state).stream()
+                    .map(stamp -> new PayloadId(lane.siteId, state.getIncarnation(lane.siteId), stamp.counter()))
+                    .filter(id -> pool.find(id) == null)
+                    .limit(PayloadFetcher.MAX_REQUESTED_PAYLOADS)
+                    .map(id -> new MissingPayload(0, id))
+                    .toList();
+            int stamperId = phase.getStamper(lane.siteId).siteId();
+            if (!missingPayloads.isEmpty() && stamperId != site.id) {
+                fetcher.sendRequest(missingPayloads, stamperId);
+            }
         }
     }
 }

@@ -1,66 +1,99 @@
 package dev.ordo.broadcast;
 
+import dev.ordo.broadcast.Message.LaneStamps;
 import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.Phase;
 import dev.ordo.broadcast.Message.Stamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Gives this site's payloads their timestamps in one phase. A published stamp or bound is never taken back. */
+/** Gives timestamps to the payloads of the lanes that this site writes. A published stamp or bound is never taken back. */
 final class LaneWriter {
-    private final LocalSite site;
+    private final class WrittenLane {
+        final int originSiteId;
+        final long incarnation;
+
+        /** The stamps of the payloads after {@link #prunedCounter}. */
+        final ArrayDeque<Stamp> stamps = new ArrayDeque<>();
+
+        long prunedCounter;
+        long lastCounter;
+
+        WrittenLane(int originSiteId) {
+            this.originSiteId = originSiteId;
+            incarnation = log.getLastState().getIncarnation(originSiteId);
+            lastCounter = log.getLastState().getCounter(originSiteId);
+            prunedCounter = lastCounter;
+        }
+
+        @Nullable
+        Payload findUnstampedPayload() {
+            return pool.findAfter(originSiteId, incarnation, lastCounter);
+        }
+
+        void stampPayloads() {
+            for (Payload payload = findUnstampedPayload(); payload != null; payload = findUnstampedPayload()) {
+                lastCounter = payload.counter();
+                stamps.addLast(new Stamp(lastCounter, boundMicros, log.getStableSeqno()));
+            }
+            OrderState stableState = log.getStableState();
+            long stableCounter =
+                    stableState.getIncarnation(originSiteId) == incarnation ? stableState.getCounter(originSiteId) : 0;
+            while (!stamps.isEmpty() && stamps.getFirst().counter() <= stableCounter) {
+                prunedCounter = stamps.removeFirst().counter();
+            }
+        }
+
+        LaneStamps listRecentStamps(long windowMicros) {
+            List<Stamp> recentStamps = new ArrayList<>();
+            long previousCounter = prunedCounter;
+            for (Stamp stamp : stamps.reversed()) {
+                if (boundMicros - stamp.timestampMicros() > windowMicros) {
+                    previousCounter = stamp.counter();
+                    break;
+                }
+                recentStamps.add(stamp);
+            }
+            return new LaneStamps(originSiteId, incarnation, previousCounter, recentStamps.reversed());
+        }
+    }
+
     private final ReplicatedLog log;
     private final PayloadPool pool;
     private final Phase phase;
-
-    /** The stamps of the payloads after {@link #prunedCounter}. */
-    private final ArrayDeque<Stamp> stamps = new ArrayDeque<>();
-
-    private long prunedCounter;
-    private long lastCounter;
+    private final long offsetMicros;
+    private final List<WrittenLane> lanes;
     private long boundMicros;
 
-    /** The log must end at the start of {@code phase}. */
-    LaneWriter(LocalSite site, ReplicatedLog log, PayloadPool pool, Phase phase) {
-        this.site = site;
+    /** The log must end at the start of {@code phase}, and siteId must be one of its stampers. */
+    LaneWriter(int siteId, ReplicatedLog log, PayloadPool pool, Phase phase) {
         this.log = log;
         this.pool = pool;
         this.phase = phase;
-        lastCounter = log.getLastState().getCounter(site.id);
-        prunedCounter = lastCounter;
+        offsetMicros = phase.getStamper(siteId).offsetMicros();
+        lanes = SiteSet.toList(phase.laneSet()).stream()
+                .filter(originSiteId -> phase.getStamper(originSiteId).siteId() == siteId)
+                .map(WrittenLane::new)
+                .toList();
     }
 
     boolean hasUnstampedPayload() {
-        return pool.findOwnAfter(lastCounter) != null;
+        return lanes.stream().anyMatch(lane -> lane.findUnstampedPayload() != null);
     }
 
-    /** Raises the bound to {@code clockMicros}, or by 1 if the clock is behind, and stamps the new payloads with it. */
-    void advance(long clockMicros) {
-        boundMicros = Math.max(boundMicros + 1, clockMicros);
-        for (Payload payload = pool.findOwnAfter(lastCounter);
-                payload != null;
-                payload = pool.findOwnAfter(lastCounter)) {
-            lastCounter = payload.counter();
-            stamps.addLast(new Stamp(lastCounter, boundMicros, log.getStableSeqno()));
-        }
-        long stableCounter = log.getStableState().getCounter(site.id);
-        while (!stamps.isEmpty() && stamps.getFirst().counter() <= stableCounter) {
-            prunedCounter = stamps.removeFirst().counter();
-        }
+    /** Raises the bound to sequencerMicros plus this site's offset, at least by 1, and stamps the new payloads with it. */
+    void advance(long sequencerMicros) {
+        boundMicros = Math.max(boundMicros + 1, sequencerMicros + offsetMicros);
+        lanes.forEach(WrittenLane::stampPayloads);
     }
 
     /** Returns the bound, with the unstable payloads' stamps that are at most {@code windowMicros} below it. */
     LaneUpdate createUpdate(long windowMicros) {
-        List<Stamp> recentStamps = new ArrayList<>();
-        long previousCounter = prunedCounter;
-        for (Stamp stamp : stamps.reversed()) {
-            if (boundMicros - stamp.timestampMicros() > windowMicros) {
-                previousCounter = stamp.counter();
-                break;
-            }
-            recentStamps.add(stamp);
-        }
-        return new LaneUpdate(phase, site.incarnation, boundMicros, previousCounter, recentStamps.reversed());
+        return new LaneUpdate(
+                phase,
+                boundMicros,
+                lanes.stream().map(lane -> lane.listRecentStamps(windowMicros)).toList());
     }
 }

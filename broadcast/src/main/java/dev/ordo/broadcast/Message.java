@@ -52,8 +52,19 @@ sealed interface Message {
      * A part of a view's log that is the merge of the lanes in {@code laneSet}. It follows {@code startSeqno}.
      *
      * @param number increases with each phase of the view
+     * @param stampers the sequencer, and then the other sites that write their own lanes. The sequencer writes the rest
      */
-    record Phase(long view, long number, long startSeqno, long laneSet) {
+    record Phase(long view, long number, long startSeqno, long laneSet, List<Stamper> stampers) {
+        /** Returns the one site that writes the lane of originSiteId. */
+        Stamper getStamper(int originSiteId) {
+            for (Stamper stamper : stampers) {
+                if (stamper.siteId() == originSiteId) {
+                    return stamper;
+                }
+            }
+            return stampers.getFirst();
+        }
+
         boolean isAfter(Phase other) {
             return view != other.view ? view > other.view : number > other.number;
         }
@@ -62,9 +73,14 @@ sealed interface Message {
     /** A payload's timestamp, and the {@link Entry#stableSeqno} of its entry. */
     record Stamp(long counter, long timestampMicros, long stableSeqno) {}
 
-    /** The stamps of the sender's payloads after {@code previousCounter}. Later ones are above {@code boundMicros}. */
-    record LaneUpdate(Phase phase, long incarnation, long boundMicros, long previousCounter, List<Stamp> stamps)
-            implements Message {}
+    /** A site that gives timestamps: the sequencer's time plus {@code offsetMicros}. */
+    record Stamper(int siteId, long offsetMicros) {}
+
+    /** The stamps of one origin's payloads after {@code previousCounter}. */
+    record LaneStamps(int originSiteId, long incarnation, long previousCounter, List<Stamp> stamps) {}
+
+    /** The latest stamps of all lanes that the sender writes. Later ones are above {@code boundMicros}. */
+    record LaneUpdate(Phase phase, long boundMicros, List<LaneStamps> lanes) implements Message {}
 
     /** The sender's log is durable up to this entry, and it had seen no higher view when it sent this. */
     record Ack(LogPosition position) implements Message {}

@@ -7,6 +7,7 @@ import dev.ordo.broadcast.Message.Echo;
 import dev.ordo.broadcast.Message.Handover;
 import dev.ordo.broadcast.Message.Heartbeat;
 import dev.ordo.broadcast.Message.InlineBody;
+import dev.ordo.broadcast.Message.LaneStamps;
 import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.LogRequest;
 import dev.ordo.broadcast.Message.LogResponse;
@@ -19,6 +20,7 @@ import dev.ordo.broadcast.Message.Phase;
 import dev.ordo.broadcast.Message.RejoinRequest;
 import dev.ordo.broadcast.Message.Relayed;
 import dev.ordo.broadcast.Message.Stamp;
+import dev.ordo.broadcast.Message.Stamper;
 import dev.ordo.broadcast.Message.Submission;
 import dev.ordo.broadcast.Message.VoteGrant;
 import dev.ordo.broadcast.Message.VoteRequest;
@@ -143,28 +145,43 @@ final class MessageCodec {
         Phase phase = update.phase();
         writer.writeVarLong(phase.view()).writeVarLong(phase.number());
         writer.writeVarLong(phase.startSeqno()).writeVarLong(phase.laneSet() >>> 1);
-        writer.writeLong(update.incarnation()).writeVarLong(update.boundMicros());
-        long stableSeqno =
-                update.stamps().isEmpty() ? 0 : update.stamps().getLast().stableSeqno();
-        writer.writeVarLong(update.previousCounter()).writeVarLong(stableSeqno);
         writer.writeList(
-                update.stamps(),
-                (output, stamp) -> output.writeVarLong(stamp.counter() - update.previousCounter())
-                        .writeVarLong(update.boundMicros() - stamp.timestampMicros())
+                phase.stampers(),
+                (output, stamper) -> output.writeVarLong(stamper.siteId()).writeVarLong(stamper.offsetMicros()));
+        writer.writeVarLong(update.boundMicros());
+        writer.writeList(update.lanes(), (output, lane) -> writeLaneStamps(output, lane, update.boundMicros()));
+    }
+
+    private static void writeLaneStamps(WireWriter writer, LaneStamps lane, long boundMicros) {
+        long stableSeqno = lane.stamps().isEmpty() ? 0 : lane.stamps().getLast().stableSeqno();
+        writer.writeVarLong(lane.originSiteId()).writeLong(lane.incarnation());
+        writer.writeVarLong(lane.previousCounter()).writeVarLong(stableSeqno);
+        writer.writeList(
+                lane.stamps(),
+                (output, stamp) -> output.writeVarLong(stamp.counter() - lane.previousCounter())
+                        .writeVarLong(boundMicros - stamp.timestampMicros())
                         .writeVarLong(stableSeqno - stamp.stableSeqno()));
     }
 
     private static LaneUpdate readLaneUpdate(WireReader reader) {
-        Phase phase =
-                new Phase(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong() << 1);
-        long incarnation = reader.readLong();
+        Phase phase = new Phase(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong() << 1,
+                reader.readList(input -> new Stamper(input.readSiteId(), input.readVarLong())));
         long boundMicros = reader.readVarLong();
+        return new LaneUpdate(phase, boundMicros, reader.readList(input -> readLaneStamps(input, boundMicros)));
+    }
+
+    private static LaneStamps readLaneStamps(WireReader reader, long boundMicros) {
+        int originSiteId = reader.readSiteId();
+        long incarnation = reader.readLong();
         long previousCounter = reader.readVarLong();
         long stableSeqno = reader.readVarLong();
-        return new LaneUpdate(
-                phase,
+        return new LaneStamps(
+                originSiteId,
                 incarnation,
-                boundMicros,
                 previousCounter,
                 reader.readList(input -> new Stamp(
                         previousCounter + input.readVarLong(),

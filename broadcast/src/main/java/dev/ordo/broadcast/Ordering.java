@@ -6,10 +6,11 @@ public enum Ordering {
     SEQUENCER,
 
     /**
-     * Every site merges the origins' timestamps, as long as all connected sites have this setting and are prompt. It
-     * removes the detour through the sequencer: 10 ms at the farthest site of the rail network, and 19 ms without its
-     * central site. It is off by default, because every commit then waits for every site, so that a pause or crash of any
-     * site delays all. Turn it on where no site is central and the machines are quiet (journal/timestamp-order.md).
+     * The farthest sites give their payloads timestamps, which every site merges with the sequencer's, as long as all
+     * connected sites have this setting and are prompt. It shortens their detour through the sequencer: by 13 ms on the rail
+     * network, and by 25 ms without its central site. It is off by default, because every commit then waits for those sites,
+     * so that a crash of one stalls all for about 0.3 s. Turn it on where the usual p99 matters more than that stall
+     * (journal/timestamp-order.md).
      */
     TIMESTAMP
 }

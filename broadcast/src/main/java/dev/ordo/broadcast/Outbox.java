@@ -2,6 +2,7 @@ package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.Ack;
 import dev.ordo.broadcast.Message.LaneUpdate;
+import dev.ordo.broadcast.Message.Stamper;
 import dev.ordo.broadcast.Message.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,18 +35,16 @@ final class Outbox {
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
-    private final Election election;
     private final Link[] links = new Link[Configuration.MAX_SITE_ID + 1];
-    /** The sites that a seqno depends on: the sequencer, or all lanes. */
-    private long estimatedSourceSet;
+    /** The sites that a seqno depends on: the sequencer, and the other stampers of a phase. */
+    private List<Stamper> estimatedStampers = List.of();
 
     private long estimatedNanos;
 
-    Outbox(LocalSite site, Peers peers, ReplicatedLog log, Election election) {
+    Outbox(LocalSite site, Peers peers, ReplicatedLog log) {
         this.site = site;
         this.peers = peers;
         this.log = log;
-        this.election = election;
         for (int siteId = 0; siteId < links.length; siteId++) {
             links[siteId] = new Link();
         }
@@ -83,12 +82,10 @@ final class Outbox {
     }
 
     /** Sends the frames that are due. Returns the nanoseconds until it should be called again. */
-    long flush(long laneSet) {
-        long sourceSet =
-                laneSet | (election.hasWorkingSequencer() ? SiteSet.of(election.getSequencerId()) : SiteSet.EMPTY);
-        if (sourceSet != estimatedSourceSet
+    long flush(List<Stamper> stampers) {
+        if (!stampers.equals(estimatedStampers)
                 || site.getNanosSince(estimatedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
-            estimateIntervals(sourceSet);
+            estimateIntervals(stampers);
         }
         long delayNanos = Long.MAX_VALUE;
         for (Peer peer : peers.getAll()) {
@@ -126,28 +123,24 @@ final class Outbox {
         link.heldBytes = 0;
     }
 
-    private void estimateIntervals(long sourceSet) {
-        estimatedSourceSet = sourceSet;
+    private void estimateIntervals(List<Stamper> stampers) {
+        estimatedStampers = stampers;
         estimatedNanos = site.getNowNanos();
         PathDelays delays = new PathDelays(site, peers, peers.selectWithSelf(Peer::canAck), log.getVoterSet());
         for (Peer peer : peers.getAll()) {
             long payloadSlackNanos = 0;
             long ackSlackNanos = 0;
-            if (sourceSet != SiteSet.EMPTY && delays.hasQuorum()) {
-                long orderDelayNanos = delays.estimateLongestDelayNanos(sourceSet, site.id);
-                long detourNanos = SiteSet.contains(sourceSet, site.id)
-                        ? 0
-                        : delays.estimateDelayNanos(site.id, election.getSequencerId());
-                // The sequencer's own payload leaves with its seqno.
-                payloadSlackNanos = sourceSet == SiteSet.of(site.id)
+            if (!stampers.isEmpty() && delays.hasQuorum()) {
+                // The sequencer's own payload leaves with its seqno or its stamp.
+                payloadSlackNanos = stampers.getFirst().siteId() == site.id
                         ? site.failureTimeoutNanos
-                        : detourNanos
-                                + delays.estimateLongestDelayNanos(sourceSet, peer.id)
+                        : delays.estimateStampDelayNanos(stampers, site.id)
+                                + delays.estimateOrderDelayNanos(stampers, peer.id)
                                 - delays.estimateDelayNanos(site.id, peer.id);
-                // An ack that is too late counts only if a nearer site is slow, so it is the less urgent the later it
-                // is.
-                ackSlackNanos = Math.abs(delays.estimateMergeStabilityNanos(sourceSet, peer.id)
-                        - orderDelayNanos
+                // A late ack counts only if a nearer site is slow, so it is the less urgent the later it is.
+                ackSlackNanos = Math.abs(delays.estimateStabilityNanos(
+                                voterId -> delays.estimateOrderDelayNanos(stampers, voterId), peer.id)
+                        - delays.estimateOrderDelayNanos(stampers, site.id)
                         - delays.estimateDelayNanos(site.id, peer.id));
             }
             links[peer.id].payloadIntervalNanos = computeIntervalNanos(payloadSlackNanos);

@@ -1,6 +1,9 @@
 package dev.ordo.broadcast;
 
+import dev.ordo.broadcast.Message.Stamper;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /** The network delays between all sites at one moment, from their reported round trips. */
 final class PathDelays {
@@ -41,26 +44,40 @@ final class PathDelays {
         return estimateDelayNanos(sourceId, intermediateId) + estimateDelayNanos(intermediateId, destinationId);
     }
 
-    /** Returns the time until siteId has heard from all sites in sourceSet. */
-    long estimateLongestDelayNanos(long sourceSet, int siteId) {
+    /** Returns the time from a timestamp until siteId has heard that all stampers have passed it. */
+    long estimateOrderDelayNanos(List<Stamper> stampers, int siteId) {
         long delayNanos = 0;
-        for (long remaining = sourceSet; remaining != SiteSet.EMPTY; remaining &= remaining - 1) {
-            delayNanos = Math.max(delayNanos, estimateDelayNanos(Long.numberOfTrailingZeros(remaining), siteId));
+        for (Stamper stamper : stampers) {
+            // The bounds of two sites leave at different moments.
+            long pacingNanos = stamper.equals(stampers.getFirst()) ? 0 : 2 * site.settings.coalescingNanos();
+            delayNanos = Math.max(
+                    delayNanos,
+                    pacingNanos + estimateDelayNanos(stamper.siteId(), siteId) - stamper.offsetMicros() * 1000);
         }
         return delayNanos;
     }
 
-    /** Returns the time from a seqno's assignment until siteId has a majority's acks. Requires {@link #hasQuorum}. */
-    long estimateStabilityNanos(int sequencerId, int siteId) {
-        return estimateMergeStabilityNanos(SiteSet.of(sequencerId), siteId);
+    /** Returns how far a payload's timestamp lies after its submission. The first stamper is the sequencer. */
+    long estimateStampDelayNanos(List<Stamper> stampers, int originId) {
+        for (Stamper stamper : stampers) {
+            if (stamper.siteId() == originId) {
+                return stamper.offsetMicros() * 1000;
+            }
+        }
+        return estimateDelayNanos(originId, stampers.getFirst().siteId());
     }
 
-    /** As {@link #estimateStabilityNanos}, for a seqno that a site knows once it has heard from all of sourceSet. */
-    long estimateMergeStabilityNanos(long sourceSet, int siteId) {
+    /** Returns the time from a seqno's assignment until siteId has a majority's acks. Requires {@link #hasQuorum}. */
+    long estimateStabilityNanos(int sequencerId, int siteId) {
+        return estimateStabilityNanos(voterId -> estimateDelayNanos(sequencerId, voterId), siteId);
+    }
+
+    /** The same for a seqno that each voter learns after its orderDelayNanos. */
+    long estimateStabilityNanos(IntToLongFunction orderDelayNanos, int siteId) {
         long[] ackDelaysNanos = new long[ackingVoterIds.length];
         Arrays.setAll(
                 ackDelaysNanos,
-                index -> estimateLongestDelayNanos(sourceSet, ackingVoterIds[index])
+                index -> orderDelayNanos.applyAsLong(ackingVoterIds[index])
                         + estimateDelayNanos(ackingVoterIds[index], siteId));
         Arrays.sort(ackDelaysNanos);
         return ackDelaysNanos[quorumSize - 1];

@@ -158,11 +158,11 @@ final class PayloadPool {
         return queue.incarnation == id.incarnation() ? queue.payloadsByCounter.get(id.counter()) : null;
     }
 
-    /** Returns this site's payload that may follow the one with {@code counter}. */
+    /** Returns the origin's payload that may follow the one with {@code counter}. */
     @Nullable
-    Payload findOwnAfter(long counter) {
-        return find(
-                new PayloadId(site.id, site.incarnation, Math.max(counter + 1, getQueue(site.id).epochStartCounter)));
+    Payload findAfter(int originSiteId, long incarnation, long counter) {
+        return find(new PayloadId(
+                originSiteId, incarnation, Math.max(counter + 1, getQueue(originSiteId).epochStartCounter)));
     }
 
     /** Notes that a sequencer has assigned a seqno to the payload. */

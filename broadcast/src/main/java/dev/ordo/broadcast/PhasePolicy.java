@@ -1,11 +1,10 @@
 package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.Message.Stamper;
+import java.util.List;
 
-/**
- * Decides at the sequencer when to order by timestamps. A site without a lane would be slower than under the sequencer,
- * so either every connected site has a lane, or none has. No decision here affects safety.
- */
+/** Decides at the sequencer when to order by timestamps: while every connected site is healthy. No decision affects safety. */
 final class PhasePolicy {
     /** The sites must have been ready for this many failure timeouts. Each phase that lags doubles it. */
     private static final int MIN_WAIT_TIMEOUTS = 4;
@@ -40,6 +39,12 @@ final class PhasePolicy {
         return laneSet != SiteSet.EMPTY
                 && site.getNanosSince(changedNanos) >= waitTimeouts * site.failureTimeoutNanos
                 && placement.isWellPlaced();
+    }
+
+    /** Returns the sequencer, and then the other sites that should write their own lanes. */
+    List<Stamper> selectStampers() {
+        PathDelays delays = new PathDelays(site, peers, laneSet, log.getVoterSet());
+        return delays.hasQuorum() ? new StamperSelection(delays, laneSet, site.id).selectStampers() : List.of();
     }
 
     boolean canRemainSequencer() {

@@ -68,6 +68,9 @@ final class Sequencer {
     /** Orders the payloads that are ready. Returns the nanoseconds until it should be called again. */
     long flush(int intervalFactor) {
         if (!isOrdering()) {
+            if (isSuspended && election.getRole() == Role.SEQUENCER) {
+                requestLostPayloads();
+            }
             return Long.MAX_VALUE;
         }
         long remainingNanos = site.settings.coalescingNanos() * intervalFactor - site.getNanosSince(assignedNanos);

@@ -2,14 +2,16 @@ package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.LaneUpdate;
 import dev.ordo.broadcast.Message.Phase;
+import dev.ordo.broadcast.Message.Stamper;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the phases of a view in which all sites merge the origins' lanes, in place of the sequencer's assignments. Acks,
  * stability, repair and elections are the same in both cases.
  *
- * <p>The sequencer starts a phase at the end of its log. It closes the phase by no longer raising its own lane's bound,
- * beyond which no site can merge, and assigns seqnos again once its log has reached that bound. If a lane has failed, it
+ * <p>The sequencer starts a phase at the end of its log. It closes the phase by no longer raising its own bound,
+ * beyond which no site can merge, and assigns seqnos again once its log has reached that bound. If a stamper has failed, it
  * cannot know how far the others have merged, so it starts a new view.
  */
 final class TimestampOrder {
@@ -23,7 +25,7 @@ final class TimestampOrder {
         final LaneClock clock = new LaneClock(site);
         final long startNanos = site.getNowNanos();
 
-        /** Null until the log has reached the start of the phase. */
+        /** Null unless this site is a stamper, and its log has reached the start of the phase. */
         @Nullable
         LaneWriter writer;
 
@@ -32,6 +34,11 @@ final class TimestampOrder {
 
         /** At the sequencer: when it fixed its bound, or 0. */
         long closedNanos;
+
+        /** At the sequencer: the merged timestamp when it was last seen to rise, and that moment. */
+        long progressMicros = Lane.UNKNOWN_MICROS;
+
+        long progressNanos = startNanos;
 
         PhaseState(Phase phase) {
             this.phase = phase;
@@ -49,7 +56,7 @@ final class TimestampOrder {
     private final PhasePolicy policy;
 
     private @Nullable PhaseState latestState;
-    private long sampledLaneSet;
+    private boolean wasRunning;
     private long publishedNanos;
     private long repeatedNanos;
     private long mergedNanos;
@@ -73,10 +80,13 @@ final class TimestampOrder {
         this.policy = policy;
     }
 
-    /** Returns the sites of the running phase, or the empty set. */
-    long getLaneSet() {
+    /** Returns the sites that the next seqno depends on: the sequencer, if any, and the other stampers of a running phase. */
+    List<Stamper> getStampers() {
         PhaseState state = findRunningState();
-        return state == null ? SiteSet.EMPTY : state.phase.laneSet();
+        if (state != null) {
+            return state.phase.stampers();
+        }
+        return election.hasWorkingSequencer() ? List.of(new Stamper(election.getSequencerId(), 0)) : List.of();
     }
 
     /** Returns whether this site is the sequencer, and waits for the last entries of a phase. */
@@ -95,7 +105,7 @@ final class TimestampOrder {
         if (state == null || !phase.equals(state.phase)) {
             return;
         }
-        state.merge.recordUpdate(peer.id, update);
+        state.merge.recordUpdate(update);
         if (isFromSequencer) {
             state.heardNanos = site.getNowNanos();
             state.clock.synchronize(update.boundMicros(), peer.getRoundTripNanos());
@@ -114,11 +124,11 @@ final class TimestampOrder {
     void runTimers() {
         boolean isSequencer = election.getRole() == Role.SEQUENCER;
         policy.runTimers(isSequencer);
-        if (sampledLaneSet != getLaneSet()) {
-            sampledLaneSet = getLaneSet();
+        PhaseState state = findRunningState();
+        if (wasRunning != (state != null)) {
+            wasRunning = !wasRunning;
             site.queueDelay.resetBase(site.getNowNanos());
         }
-        PhaseState state = findRunningState();
         if (isSequencer && state != null) {
             supervisePhase(state);
         } else if (sequencer.isOrdering() && policy.shouldStartPhase()) {
@@ -136,14 +146,21 @@ final class TimestampOrder {
         // The bound usually leaves with a payload, which a busy site sends at least this often.
         long maxIdleNanos = intervalNanos * 7 / 4;
         LaneWriter writer = findWriter(state);
-        if (writer != null
-                && (site.getNanosSince(publishedNanos) >= maxIdleNanos
-                        || (state.closedNanos == 0 && writer.hasUnstampedPayload()))) {
-            publishLane(state, writer, intervalNanos);
+        long delayNanos = Long.MAX_VALUE;
+        if (writer != null) {
+            // An origin paces its own payloads; the sequencer receives those of many.
+            long busyNanos = election.getRole() == Role.SEQUENCER ? intervalNanos : 0;
+            boolean isBusy = state.closedNanos == 0 && writer.hasUnstampedPayload();
+            delayNanos = (isBusy ? busyNanos : maxIdleNanos) - site.getNanosSince(publishedNanos);
+            if (delayNanos <= 0) {
+                publishLanes(state, writer, intervalNanos);
+                delayNanos = maxIdleNanos;
+            }
         }
-        long delayNanos = writer == null ? Long.MAX_VALUE : maxIdleNanos - site.getNanosSince(publishedNanos);
-        if (site.getNanosSince(mergedNanos) < intervalNanos) {
-            return Math.min(delayNanos, intervalNanos - site.getNanosSince(mergedNanos));
+        // Shorter than the interval, so that it does not delay the sequencer's paced updates.
+        long mergeDelayNanos = intervalNanos * 3 / 4 - site.getNanosSince(mergedNanos);
+        if (mergeDelayNanos > 0) {
+            return Math.min(delayNanos, mergeDelayNanos);
         }
         long lastSeqno = log.getLastSeqno();
         state.merge.flush();
@@ -171,55 +188,73 @@ final class TimestampOrder {
     /** Only the incarnation that the log names at the start of the phase may write the lane. */
     private @Nullable LaneWriter findWriter(PhaseState state) {
         if (state.writer == null
+                && state.phase.getStamper(site.id).siteId() == site.id
                 && log.getLastPosition().equals(new LogPosition(state.phase.view(), state.phase.startSeqno()))
                 && log.getLastState().getIncarnation(site.id) == site.incarnation) {
-            state.writer = new LaneWriter(site, log, pool, state.phase);
+            state.writer = new LaneWriter(site.id, log, pool, state.phase);
         }
         return state.writer;
     }
 
     private void startPhase() {
+        List<Stamper> stampers = policy.selectStampers();
+        if (stampers.size() < 2) {
+            policy.postponePhase();
+            return;
+        }
         long number = latestState == null ? 1 : latestState.phase.number() + 1;
-        PhaseState state =
-                new PhaseState(new Phase(election.getView(), number, log.getLastSeqno(), policy.getLaneSet()));
+        PhaseState state = new PhaseState(
+                new Phase(election.getView(), number, log.getLastSeqno(), policy.getLaneSet(), stampers));
         LaneWriter writer = findWriter(state);
         if (writer != null) {
             latestState = state;
             sequencer.setSuspended(true);
-            publishLane(state, writer, 0);
+            publishLanes(state, writer, 0);
         }
     }
 
-    private void publishLane(PhaseState state, LaneWriter writer, long intervalNanos) {
+    private void publishLanes(PhaseState state, LaneWriter writer, long intervalNanos) {
         publishedNanos = site.getNowNanos();
         if (state.closedNanos == 0) {
             writer.advance(state.clock.getMicros());
         }
-        LaneUpdate update = writer.createUpdate(REPEATED_INTERVAL_COUNT * intervalNanos / 1000);
-        state.merge.recordUpdate(site.id, update);
-        if (site.getNanosSince(repeatedNanos) < site.settings.getHeartbeatIntervalNanos()) {
-            outbox.replaceLaneUpdate(update);
-        } else {
+        boolean isSequencer = election.getRole() == Role.SEQUENCER;
+        LaneUpdate update = writer.createUpdate(isSequencer ? 0 : REPEATED_INTERVAL_COUNT * intervalNanos / 1000);
+        state.merge.recordUpdate(update);
+        if (site.getNanosSince(repeatedNanos) >= site.settings.getHeartbeatIntervalNanos()) {
             repeatedNanos = site.getNowNanos();
             peers.sendToAll(state.phase.laneSet(), Channel.CONTROL, writer.createUpdate(Long.MAX_VALUE));
+        } else if (isSequencer) {
+            peers.sendToAll(state.phase.laneSet(), Channel.CONTROL, update);
+        } else {
+            outbox.replaceLaneUpdate(update);
         }
     }
 
-    /** The merge normally lags by the longest one-way delay, which is under a quarter of the failure timeout. */
+    /** The merge normally lags by at most the longest one-way delay, which is under a quarter of the failure timeout. */
     private void supervisePhase(PhaseState state) {
         long mergedMicros = state.merge.getMergedMicros();
-        long lagNanos = mergedMicros == Lane.UNKNOWN_MICROS
-                ? site.getNanosSince(state.startNanos) / 2
-                : (state.clock.getMicros() - mergedMicros) * 1000;
-        if (state.closedNanos == 0 && lagNanos > site.failureTimeoutNanos * 3 / 8) {
-            policy.recordLag();
-            closePhase();
-        } else if (state.closedNanos != 0 || policy.getLaneSet() != state.phase.laneSet()) {
-            closePhase();
-            if (lagNanos > site.failureTimeoutNanos / 2
-                    && site.getNanosSince(state.closedNanos) > site.failureTimeoutNanos / 4) {
-                election.renewView(policy.canRemainSequencer());
+        if (mergedMicros > state.progressMicros) {
+            state.progressMicros = mergedMicros;
+            state.progressNanos = site.getNowNanos();
+        }
+        boolean hasStarted = mergedMicros != Lane.UNKNOWN_MICROS;
+        // The first bounds need a round trip.
+        long idleNanos = site.getNanosSince(state.progressNanos) - (hasStarted ? 0 : site.failureTimeoutNanos / 2);
+        long lagNanos = hasStarted ? (state.clock.getMicros() - mergedMicros) * 1000 : 0;
+        if (state.closedNanos == 0) {
+            if (idleNanos > site.failureTimeoutNanos / 4 || lagNanos > site.failureTimeoutNanos * 3 / 8) {
+                policy.recordLag();
+                closePhase();
+            } else if (policy.getLaneSet() != state.phase.laneSet()) {
+                closePhase();
             }
+            return;
+        }
+        policy.postponePhase();
+        if (idleNanos > site.failureTimeoutNanos * 3 / 8 + site.getQueueAllowanceNanos()
+                || site.getNanosSince(state.closedNanos) > site.failureTimeoutNanos + site.getQueueAllowanceNanos()) {
+            election.renewView(policy.canRemainSequencer());
         }
     }
 }

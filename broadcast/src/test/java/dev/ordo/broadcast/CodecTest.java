@@ -40,11 +40,22 @@ class CodecTest {
         return List.of(
                 new Message.Heartbeat(-1, 2, report, new Message.Echo(3, 4, 5), position, 6, 9, Ordering.TIMESTAMP),
                 new Message.LaneUpdate(
-                        new Message.Phase(3, 2, 900, SiteSet.of(1) | SiteSet.of(63)),
-                        -5,
+                        new Message.Phase(
+                                3,
+                                2,
+                                900,
+                                SiteSet.of(1) | SiteSet.of(2) | SiteSet.of(63),
+                                List.of(new Message.Stamper(2, 0), new Message.Stamper(63, 33_000))),
                         70_000,
-                        11,
-                        List.of(new Message.Stamp(12, 69_000, 880), new Message.Stamp(15, 70_000, 890))),
+                        List.of(
+                                new Message.LaneStamps(1, 7, 3, List.of()),
+                                new Message.LaneStamps(
+                                        2,
+                                        -5,
+                                        11,
+                                        List.of(
+                                                new Message.Stamp(12, 69_000, 880),
+                                                new Message.Stamp(15, 70_000, 890))))),
                 new Message.Submission(PAYLOAD),
                 new Message.Order(3, 10, 4, List.of(payloadId, new Message.InlineBody(CONFIGURATION))),
                 new Message.Ack(position),

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timestamp order under random faults, and what it costs in simulated time. */
 class TimestampOrderTest {
-    /** By site: the delay from the farthest lane to each site of a majority, and from there to the site. */
-    private static final long[] NETWORK_LATENCY_MILLIS = {106, 110, 114, 106, 111, 114, 107, 106, 106};
+    /** By site, when the two coast sites stamp their payloads 15 ms before they reach the sequencer. */
+    private static final long[] NETWORK_LATENCY_MILLIS = {74, 106, 116, 109, 112, 106, 100, 109, 109};
 
     @Test
     void keepsInvariantUnderRandomFaults() {
@@ -29,12 +29,12 @@ class TimestampOrderTest {
     }
 
     @Test
-    void commitsInTwoOneWayDelays() {
+    void shortensDetourOfFarthestSites() {
         Scenario scenario = startScenario();
         for (int siteId = 1; siteId <= 9; siteId++) {
             long expectedMillis = NETWORK_LATENCY_MILLIS[siteId - 1];
             assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, siteId))
-                    .isBetween(expectedMillis, expectedMillis + 6);
+                    .isBetween(expectedMillis - 2, expectedMillis + 6);
         }
     }
 
@@ -48,6 +48,16 @@ class TimestampOrderTest {
         awaitPhase(scenario, survivorIds[0]);
         assertThat(scenario.measureWorstLatencyMillis(() -> {}, SECOND, survivorIds))
                 .isLessThan(135);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5, 6, 7})
+    void needsNoViewChangeWhenSiteThatStampsNothingCrashes(int siteId) {
+        Scenario scenario = startScenario();
+        int[] survivorIds = scenario.getSiteIdsExcept(siteId);
+        assertThat(scenario.measureWorstLatencyMillis(() -> scenario.cluster.crash(siteId, 0), 2 * SECOND, survivorIds))
+                .isLessThan(250);
+        assertThat(scenario.getViewChangeReasons()).containsExactly(Reason.STARTUP);
     }
 
     @Test

@@ -136,7 +136,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     public static final Setting<Ordering> ORDERING = define(
             "broadcast.ordering",
             "sequencer",
-            "sequencer or timestamp. Timestamps lower the latency of far sites, but one slow site then delays all.",
+            "sequencer or timestamp. Timestamps lower the latency of far sites, but a slow one of those delays all.",
             Setting::parseOrdering);
     public static final Setting<Duration> BATCH_INTERVAL = define(
             "engine.batch_interval",
