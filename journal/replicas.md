@@ -75,3 +75,5 @@ a WAN, a new connection takes about three round trips more. Each replica's batch
 replicas make more and smaller entries. That cost is not measured.
 
 With the fence against late payloads removed, 1 of 100 simulation seeds with replicas failed.
+In two fault tests at 300 and 500 updates a second, the longest stall at any site or replica was 0.33 and 0.37 s with an upstream killed,
+and 0.48 and 0.52 s with it paused. Single answers took up to 1.75 s.
