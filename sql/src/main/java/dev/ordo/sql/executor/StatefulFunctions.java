@@ -74,8 +74,10 @@ public final class StatefulFunctions {
                     (context, _) -> ((Execution) context).getRoleName()));
         }
         definitions.add(FunctionDefinition.createScalar(
-                "pg_trigger_depth", List.of(), Types.INT4, Volatility.STABLE, (context, _) ->
-                        (long) ((Execution) context).triggerDepth));
+                "pg_trigger_depth", List.of(), Types.INT4, Volatility.STABLE, (context, _) -> {
+                    context.denyReplayBefore(3, "pg_trigger_depth");
+                    return (long) ((Execution) context).triggerDepth;
+                }));
         addSequenceFunctions(definitions);
         for (List<SqlType> types : List.of(List.of(Types.INT8), List.of(Types.INT4, Types.INT4))) {
             for (String suffix : List.of("", "_shared")) {

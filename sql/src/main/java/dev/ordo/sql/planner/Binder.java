@@ -263,6 +263,9 @@ final class Binder {
     SqlType resolveType(TypeName typeName) {
         SqlType type = catalog.getType(typeName, searchPath);
         denyReplayBefore(Types.getMinClusterVersion(type), "the type " + type.name());
+        if (type.isSameAs(Types.TRIGGER)) {
+            denyReplayBefore(3, "the type trigger");
+        }
         SqlType baseType = type.isArray() ? type.elementType() : type;
         if (baseType.kind() == TypeKind.ENUM) {
             addDependency(baseType.oid(), 0);
