@@ -46,6 +46,17 @@ final class Tokenizer {
         return (readPrefix(bytes, offset) * HASH_MULTIPLIER) >>> (Integer.SIZE - HASH_BITS);
     }
 
+    /** Returns the first offset from {@code startOffset} on at which a phrase may begin, or the value's length. */
+    int skipLiterals(byte[] value, int startOffset) {
+        byte[] heads = chainHeads;
+        for (int offset = startOffset; offset <= value.length - MIN_PHRASE_BYTES; offset++) {
+            if (heads[getBucket(value, offset)] != 0) {
+                return offset;
+            }
+        }
+        return value.length;
+    }
+
     int findSymbol(byte[] value, int offset) {
         if (offset > value.length - MIN_PHRASE_BYTES) {
             return offset == value.length ? END : value[offset] & 0xFF;

@@ -48,12 +48,23 @@ public final class ValueEncoder {
         long pendingBits = 0;
         int pendingCount = 0;
         int state = stateAfterSymbol[END];
+        char[] table = codes;
+        boolean[] advances = advancesOnLiteral;
+        char[] nextStates = stateAfterSymbol;
+        int literalsEnd = tokenizer.skipLiterals(value, 0);
         for (int index = 0; outputOffset <= output.length - Long.BYTES; ) {
-            int symbol = tokenizer.findSymbol(value, index);
-            int code = codes[state * stateAfterSymbol.length + symbol];
+            int symbol;
+            if (index < literalsEnd) {
+                symbol = value[index++] & 0xFF;
+            } else {
+                symbol = tokenizer.findSymbol(value, index);
+                index += tokenizer.getByteCount(symbol);
+                literalsEnd = tokenizer.skipLiterals(value, index);
+            }
+            int code = table[state * nextStates.length + symbol];
             boolean isEscaped = code == 0;
             if (isEscaped) {
-                code = codes[state * stateAfterSymbol.length + ESCAPE];
+                code = table[state * nextStates.length + ESCAPE];
             }
             pendingBits = pendingBits << (code >>> MAX_CODE_BITS) | (code & ((1 << MAX_CODE_BITS) - 1));
             pendingCount += code >>> MAX_CODE_BITS;
@@ -61,18 +72,16 @@ public final class ValueEncoder {
                 pendingBits = pendingBits << SYMBOL_BITS | symbol;
                 pendingCount += SYMBOL_BITS;
             }
-            LONG.set(output, outputOffset, pendingBits << (Long.SIZE - pendingCount));
-            outputOffset += pendingCount >>> 3;
-            pendingCount &= 7;
-            if (symbol < END) {
-                index++;
-                state = advancesOnLiteral[state] ? state + 1 : stateAfterSymbol[symbol];
-            } else if (symbol == END) {
-                return outputOffset + Integer.signum(pendingCount);
-            } else {
-                index += tokenizer.getByteCount(symbol);
-                state = stateAfterSymbol[symbol];
+            if (symbol == END) {
+                LONG.set(output, outputOffset, pendingBits << (Long.SIZE - pendingCount));
+                return outputOffset + Math.ceilDiv(pendingCount, Byte.SIZE);
             }
+            if (pendingCount >= Integer.SIZE) {
+                LONG.set(output, outputOffset, pendingBits << (Long.SIZE - pendingCount));
+                outputOffset += Integer.BYTES;
+                pendingCount -= Integer.SIZE;
+            }
+            state = symbol < END && advances[state] ? state + 1 : nextStates[symbol];
         }
         return -1;
     }
