@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +42,23 @@ class BulkLoaderTest {
             }
         }
         assertThat(keys).isEqualTo(LongStream.range(0, 31_000).boxed().toList());
+    }
+
+    @Test
+    void readsABlockOfMoreThan16MiB() {
+        try (BulkLoader loader = new BulkLoader(directory, directory.resolve("store"), 1)) {
+            loader.addRun(new ArrayList<>(List.of(new BulkLoader.Row(new byte[] {1}, createRandomBytes(17 << 20)))));
+            loader.ingest();
+        }
+        VersionedValue row =
+                StoreFiles.readStore(directory.resolve("store"), state -> state.get(new byte[] {1}, ReadMode.BLOCKING));
+        assertThat(Arrays.mismatch(row.value(), createRandomBytes(17 << 20))).isEqualTo(-1);
+    }
+
+    private static byte[] createRandomBytes(int length) {
+        byte[] bytes = new byte[length];
+        new SplittableRandom(1).nextBytes(bytes);
+        return bytes;
     }
 
     @Test

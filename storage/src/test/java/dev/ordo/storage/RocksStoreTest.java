@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStoreTest {
     private static final int ACCOUNT_COUNT = 200;
@@ -173,8 +175,9 @@ class RocksStoreTest {
         }
     }
 
-    @Test
-    void keepsSnapshotsThatPinMoreThanTheOverlayLimit() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsSnapshotsThatPinMoreThanTheOverlayLimit(boolean stagesWrites) {
         try (RocksStore store = openStore("store", Duration.ofHours(1))) {
             store.advanceDurableLogSeqno(Long.MAX_VALUE);
             StoreWriter writer = store.getWriter();
@@ -188,6 +191,11 @@ class RocksStoreTest {
                 if (random.nextInt(4) == 0) {
                     writer.delete(Longs.toByteArray(key));
                     seqnosByKey.remove(key);
+                } else if (stagesWrites && seqno % 75 == 1) {
+                    StagedWrites staged = writer.createStagedWrites();
+                    staged.addWrite(Longs.toByteArray(key), new byte[1000]);
+                    staged.applyWrites();
+                    seqnosByKey.put(key, seqno);
                 } else {
                     writer.put(Longs.toByteArray(key), new byte[1000]);
                     seqnosByKey.put(key, seqno);
