@@ -286,7 +286,7 @@ public final class SiteConfiguration {
 
     /** Returns the heap that stays resident, and that the page cache therefore lacks. */
     private long getWorkingHeapBytes() {
-        return Math.min(getHeapBytes(), Math.clamp(getHeapBytes() / 3, MIN_WORKING_HEAP_BYTES, MAX_WORKING_HEAP_BYTES));
+        return Math.min(getHeapBytes(), Math.clamp(getHeapBytes() / 6, MIN_WORKING_HEAP_BYTES, MAX_WORKING_HEAP_BYTES));
     }
 
     public long getBlockCacheBytes() {
