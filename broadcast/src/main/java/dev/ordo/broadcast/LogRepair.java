@@ -3,7 +3,6 @@ package dev.ordo.broadcast;
 import dev.ordo.broadcast.Message.LogRequest;
 import dev.ordo.broadcast.Message.LogResponse;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,7 @@ final class LogRepair {
     private static final class Range {
         final long lastSeqno;
         final long requestedNanos;
+        long requestNumber;
 
         @Nullable
         LogResponse response;
@@ -53,6 +53,8 @@ final class LogRepair {
     private long responseNanos;
 
     private long repeatedNanos;
+    private long requestCount;
+    private long answeredRequestNumber;
     private long meanEntryBytes = 1024;
     /** Limits the estimated size of the pending ranges. */
     private long windowBytes;
@@ -130,6 +132,7 @@ final class LogRepair {
             return;
         }
         range.response = response;
+        answeredRequestNumber = Math.max(answeredRequestNumber, range.requestNumber);
         responseNanos = site.getNowNanos();
         long byteCount = 0;
         for (Entry entry : entries) {
@@ -191,23 +194,22 @@ final class LogRepair {
         return true;
     }
 
-    /** A range that is unanswered while a later one is answered was probably lost, and holds up all the others. */
+    /** A request that is unanswered while a later one is answered was probably lost, and holds up all the others. */
     private void repeatOvertakenRequests(Peer peer) {
         if (site.getNanosSince(Math.max(progressNanos, repeatedNanos)) < site.failureTimeoutNanos / 2) {
             return;
         }
         repeatedNanos = site.getNowNanos();
-        boolean isOvertaken = false;
-        for (Map.Entry<Long, Range> pending : ranges.descendingMap().entrySet()) {
-            if (pending.getValue().response != null) {
-                isOvertaken = true;
-            } else if (isOvertaken) {
-                peers.send(
-                        peer,
-                        Channel.CONTROL,
-                        new LogRequest(pending.getKey(), pending.getValue().lastSeqno, getMaxResponseBytes()));
+        ranges.forEach((firstSeqno, range) -> {
+            if (range.response == null && range.requestNumber < answeredRequestNumber) {
+                sendRequest(peer, firstSeqno, range);
             }
-        }
+        });
+    }
+
+    private void sendRequest(Peer peer, long firstSeqno, Range range) {
+        range.requestNumber = ++requestCount;
+        peers.send(peer, Channel.CONTROL, new LogRequest(firstSeqno, range.lastSeqno, getMaxResponseBytes()));
     }
 
     /** Returns whether the pending requests or their responses are probably lost. */
@@ -316,8 +318,9 @@ final class LogRepair {
         long partLength = Math.max(getRangeLength(), Math.ceilDiv(lastSeqno - firstSeqno + 1, affordablePartCount));
         for (long seqno = firstSeqno; seqno <= lastSeqno; seqno += partLength) {
             long partLastSeqno = Math.min(lastSeqno, seqno + partLength - 1);
-            ranges.put(seqno, new Range(partLastSeqno, site.getNowNanos()));
-            peers.send(peer, Channel.CONTROL, new LogRequest(seqno, partLastSeqno, getMaxResponseBytes()));
+            Range range = new Range(partLastSeqno, site.getNowNanos());
+            ranges.put(seqno, range);
+            sendRequest(peer, seqno, range);
         }
     }
 

@@ -6,14 +6,34 @@ import dev.ordo.broadcast.Message.MissingPayload;
 import dev.ordo.broadcast.Message.PayloadId;
 import dev.ordo.broadcast.Message.PayloadRequest;
 import dev.ordo.broadcast.Message.Submission;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Answers peers' requests for log entries and payloads. */
 final class LogServer {
     /** Requests beyond this many pending disk reads are refused, and the requester turns to another peer. */
     private static final int MAX_PENDING_READS = 128;
 
+    private static final class PendingResponse {
+        final long lastView;
+        final long firstSeqno;
+
+        /** Null until they are read. */
+        @Nullable
+        List<Entry> entries;
+
+        PendingResponse(long lastView, long firstSeqno) {
+            this.lastView = lastView;
+            this.firstSeqno = firstSeqno;
+        }
+    }
+
+    private final Map<Integer, Deque<PendingResponse>> responsesByPeerId = new HashMap<>();
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
@@ -33,8 +53,14 @@ final class LogServer {
     void handleLogRequest(Peer peer, LogRequest request) {
         long firstSeqno = request.firstSeqno();
         long lastView = log.getLastView();
+        Deque<PendingResponse> responses = responsesByPeerId.computeIfAbsent(peer.id, _ -> new ArrayDeque<>());
+        if (responses.size() >= MAX_PENDING_READS) {
+            responses.clear(); // A read is stuck, and the peer has given these requests up.
+        }
+        PendingResponse pending = new PendingResponse(lastView, firstSeqno);
+        responses.addLast(pending);
         if (!SiteSet.contains(log.getRecipientSet(), peer.id)) {
-            respond(peer, lastView, firstSeqno, List.of());
+            respond(peer, responses, pending, List.of());
         } else if (firstSeqno >= log.getFirstSeqno()
                 && firstSeqno < log.getFirstSeqnoInMemory()
                 && disk.getPendingReadCount() < MAX_PENDING_READS) {
@@ -43,9 +69,9 @@ final class LogServer {
                     firstSeqno,
                     lastSeqno,
                     getMaxResponseBytes(request),
-                    entries -> respond(peer, lastView, firstSeqno, entries));
+                    entries -> respond(peer, responses, pending, entries));
         } else {
-            respond(peer, lastView, firstSeqno, readFromMemory(request));
+            respond(peer, responses, pending, readFromMemory(request));
         }
     }
 
@@ -91,7 +117,15 @@ final class LogServer {
         return Math.clamp(request.maxBytes(), 1, site.settings.getMaxBatchBytes());
     }
 
-    private void respond(Peer peer, long lastView, long firstSeqno, List<Entry> entries) {
-        peers.send(peer, Channel.CATCH_UP, new LogResponse(election.getView(), lastView, firstSeqno, entries));
+    /** Responses leave in the order of their requests, because the peer takes an overtaken request for lost. */
+    private void respond(Peer peer, Deque<PendingResponse> responses, PendingResponse completed, List<Entry> entries) {
+        completed.entries = entries;
+        for (PendingResponse next; (next = responses.peekFirst()) != null && next.entries != null; ) {
+            peers.send(
+                    peer,
+                    Channel.CATCH_UP,
+                    new LogResponse(election.getView(), next.lastView, next.firstSeqno, next.entries));
+            responses.removeFirst();
+        }
     }
 }

@@ -65,6 +65,19 @@ class TrafficScenarioTest {
                 .isLessThan(1000);
     }
 
+    /** The missed 30 MB exceed the source's cache, so some ranges come from its disk and others from its memory. */
+    @Test
+    void repairsLogAtTheSpeedOfTheLink() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), 5 * MILLISECOND, 10_000).startSites();
+        scenario.cluster.kill(3);
+        scenario.loop.runFor(15 * SECOND);
+        scenario.network.dataBytesPerSecond = 10_000_000;
+        long startNanos = scenario.loop.getNowNanos();
+        scenario.cluster.start(3);
+        scenario.awaitActive(3);
+        assertThat((scenario.loop.getNowNanos() - startNanos) / MILLISECOND).isBetween(3000L, 4500L);
+    }
+
     private static long countTransmissionsInSecond(Scenario scenario, int sourceId, int destinationId) {
         long startCount = scenario.network.getTransmissionCount(sourceId, destinationId);
         scenario.loop.runFor(SECOND);
