@@ -28,11 +28,8 @@ final class FrozenLog {
         writer.beginEntry(1);
         for (String row : Splitter.on(' ').split(foundingRows)) {
             List<String> fields = Splitter.onPattern("[=@]").splitToList(row);
-            byte[] value = HexFormat.of().parseHex(fields.get(1));
-            if (clusterVersion != 0 && fields.getFirst().equals(CLUSTER_RECORD_KEY)) {
-                value[1] = (byte) clusterVersion;
-            }
-            writer.put(HexFormat.of().parseHex(fields.getFirst()), value);
+            byte[] key = HexFormat.of().parseHex(fields.getFirst());
+            writer.put(key, replaceClusterVersion(key, HexFormat.of().parseHex(fields.get(1)), clusterVersion));
         }
         writer.publish();
         SqlEngine sqlEngine = new SqlEngine(SiteObjects.NONE);
@@ -58,5 +55,14 @@ final class FrozenLog {
                     });
         }
         return result.toString();
+    }
+
+    /** Returns value, with clusterVersion if key is that of the cluster record and clusterVersion is not 0. */
+    static byte[] replaceClusterVersion(byte[] key, byte[] value, int clusterVersion) {
+        byte[] result = value.clone();
+        if (clusterVersion != 0 && HexFormat.of().formatHex(key).equals(CLUSTER_RECORD_KEY)) {
+            result[1] = (byte) clusterVersion;
+        }
+        return result;
     }
 }

@@ -8,6 +8,8 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The site applies what a later release has written, as it does after a rollback. */
 class UpgradeTest {
@@ -40,5 +42,39 @@ class UpgradeTest {
     void stopsAtTheFinalizationOfALaterVersion() {
         assertThatThrownBy(() -> applyMessages(LATER_LEASE, FINALIZATION))
                 .hasMessageContainingAll("clusterVersion=" + (SUPPORTED_VERSION + 1), "upgrade this site");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT extract(julian FROM date '2024-02-29')",
+                "SELECT row_to_json(ROW(id, 2), true) FROM counters",
+                "SELECT date_trunc('day', timestamptz '2013-01-01 12:00Z', 'MSK')",
+                "SELECT j.id FROM counters a JOIN counters b USING (id) AS j",
+                "SELECT count(*) FROM (SELECT EXCEPT SELECT) s",
+                "INSERT INTO counters (id, tags[1]) VALUES (2, 3)",
+                "INSERT INTO counters VALUES ((ROW(2, 0)).*), (3, 0)",
+                "SELECT (WITH RECURSIVE r(x) AS (WITH s AS (SELECT 1) TABLE s UNION TABLE r) TABLE r)",
+                "SELECT (WITH RECURSIVE r(x) AS (SELECT 1 UNION (WITH p AS (TABLE r) SELECT a.x FROM p a, p b)) TABLE r)"
+            })
+    void replaysNewSqlOnlyOnceAllSitesKnowIt(String statement) {
+        commitAfterConflict(cluster, statement);
+        assertThat(TestClient.catchError(() -> commitAfterConflict(new VirtualCluster(1, 2), statement))
+                        .code())
+                .isEqualTo("40001");
+    }
+
+    @Test
+    void replaysKnownSqlDuringAnUpgrade() {
+        commitAfterConflict(new VirtualCluster(1, 2), "SELECT 1");
+    }
+
+    private static void commitAfterConflict(VirtualCluster target, String statement) {
+        TestClient client = target.connect(1);
+        client.run("CREATE TABLE counters (id int PRIMARY KEY, total int, tags int[])");
+        client.run("INSERT INTO counters VALUES (1, 0)");
+        client.execute("WITH counted AS (UPDATE counters SET total = total + 1 WHERE id = 1) " + statement);
+        target.connect(1).run("UPDATE counters SET total = 5 WHERE id = 1");
+        client.commit();
     }
 }

@@ -6,6 +6,7 @@ import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
@@ -55,19 +56,39 @@ final class VirtualCluster {
     private long orderedByteCount;
 
     VirtualCluster(int siteCount) {
+        this(siteCount, ClusterRecord.SUPPORTED_VERSION);
+    }
+
+    /** An earlier clusterVersion lasts, because the cluster then has a further site that never starts. */
+    VirtualCluster(int siteCount, int clusterVersion) {
         Configuration configuration = new Configuration(
                 1,
-                IntStream.rangeClosed(1, siteCount)
+                IntStream.rangeClosed(1, siteCount + (clusterVersion < ClusterRecord.SUPPORTED_VERSION ? 1 : 0))
                         .mapToObj(id -> new Configuration.Site(id, true, "site-" + id))
                         .toList());
         for (int id = 1; id <= siteCount; id++) {
-            MemoryStore store = new MemoryStore();
-            Engine.createFoundingState(store, configuration, "verifier");
-            sites.add(new VirtualSite(id, store));
+            sites.add(new VirtualSite(id, createFoundingStore(configuration, clusterVersion)));
             order.add(new OrderedEntry(0, new Entry(id + 1L, 0, 0, new Rejoin(id, INCARNATION))));
         }
         sites.forEach(VirtualSite::startEngine);
         runUntil(() -> sites.stream().allMatch(site -> site.engine.isCurrent()));
+    }
+
+    private static MemoryStore createFoundingStore(Configuration configuration, int clusterVersion) {
+        MemoryStore original = new MemoryStore();
+        Engine.createFoundingState(original, configuration, "verifier");
+        MemoryStore store = new MemoryStore();
+        store.getWriter().beginEntry(1);
+        try (Cursor rows = original.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+            while (rows.next()) {
+                store.getWriter()
+                        .put(
+                                rows.getKey(),
+                                FrozenLog.replaceClusterVersion(rows.getKey(), rows.getValue(), clusterVersion));
+            }
+        }
+        store.getWriter().publish();
+        return store;
     }
 
     VirtualSite getSite(int siteId) {

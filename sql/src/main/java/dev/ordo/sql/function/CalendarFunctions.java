@@ -47,7 +47,7 @@ final class CalendarFunctions {
                 .stable()
                 .scalar(call -> truncateTimestamp(call, call.context().getTimeZone()));
         all.define("date_trunc", TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT)
-                .scalar(call -> truncateTimestamp(call, SqlTimeZone.parseWithAbbreviations(call.getText(2))));
+                .scalar(call -> truncateTimestamp(call, DateTimeFunctions.parseZone(call, 2)));
         all.define("date_trunc", INTERVAL, TEXT, INTERVAL).scalar(CalendarFunctions::truncateInterval);
     }
 
@@ -56,6 +56,9 @@ final class CalendarFunctions {
         if (field == null) {
             throw Definitions.createInvalidParameter("unit \"" + call.getText(0) + "\" not recognized for type "
                     + call.types().get(1));
+        }
+        if (field == TimeField.JULIAN) {
+            call.context().denyReplayBefore(3, "the unit julian");
         }
         return field;
     }

@@ -108,20 +108,20 @@ final class DateTimeFunctions {
         }
         PeriodOverlap.register(all);
         all.define("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ)
-                .scalar(call -> parseZone(call).toLocal(call.getLong(1)));
+                .scalar(call -> parseZone(call, 0).toLocal(call.getLong(1)));
         all.define("timezone", TIMESTAMPTZ, TEXT, TIMESTAMP)
-                .scalar(call -> parseZone(call).toUtc(call.getLong(1)));
+                .scalar(call -> parseZone(call, 0).toUtc(call.getLong(1)));
         all.define("timezone", TIMESTAMP, INTERVAL, TIMESTAMPTZ)
                 .binary((Interval offset, Long value) -> toZone(offset).toLocal(value));
         all.define("timezone", TIMESTAMPTZ, INTERVAL, TIMESTAMP)
                 .binary((Interval offset, Long value) -> toZone(offset).toUtc(value));
     }
 
-    private static SqlTimeZone parseZone(Definitions.Call call) {
-        if (call.getText(0).equalsIgnoreCase("msk")) {
+    static SqlTimeZone parseZone(Definitions.Call call, int argumentIndex) {
+        if (call.getText(argumentIndex).equalsIgnoreCase("msk")) {
             call.context().denyReplayBefore(3, "the time zone MSK");
         }
-        return SqlTimeZone.parseWithAbbreviations(call.getText(0));
+        return SqlTimeZone.parseWithAbbreviations(call.getText(argumentIndex));
     }
 
     private static void registerIntervalOperators(Definitions all) {

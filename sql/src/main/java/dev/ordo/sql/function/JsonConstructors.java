@@ -147,7 +147,11 @@ final class JsonConstructors {
 
     /** The optional second argument of call asks for a line break between the members. */
     private static String getSeparator(Definitions.Call call) {
-        return call.count() > 1 && (Boolean) call.get(1) ? ",\n " : ",";
+        if (call.count() == 1) {
+            return ",";
+        }
+        call.context().denyReplayBefore(3, "the line feed option of a JSON function");
+        return (Boolean) call.get(1) ? ",\n " : ",";
     }
 
     private static String formatRecord(

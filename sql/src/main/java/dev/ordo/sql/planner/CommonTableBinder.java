@@ -169,6 +169,7 @@ final class CommonTableBinder {
         if (query.with() == null) {
             return bindTerms(expression, union, nonRecursiveScope);
         }
+        binder.denyReplayBefore(3, "WITH inside a recursive query");
         CommonTableBinder nested = new CommonTableBinder(binder, query.with(), nonRecursiveScope, false);
         boolean isHidden = query.with().expressions().stream()
                 .anyMatch(other -> other.name().equals(name));
@@ -185,7 +186,9 @@ final class CommonTableBinder {
         binder.workingTableSlots.set(workingTableSlot);
         Set<FromItem.Relation> references = Sets.newIdentityHashSet();
         BoundQuery step = binder.queries.bindQuery(union.right(), define(nonRecursiveScope, name, item -> {
-            references.add(item);
+            if (!references.add(item)) {
+                binder.denyReplayBefore(3, "a recursive reference in a WITH query that is read twice");
+            }
             return scan(name, workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false);
         }));
         if (references.isEmpty()) {

@@ -192,7 +192,8 @@ final class FromBinder {
 
     private BoundFrom bindDerived(
             BoundQuery query, String name, @Nullable String schemaName, FromItem.@Nullable Alias alias) {
-        BoundQuery projected = query.project(binder, false);
+        // Before adaptive plans, an unread column was computed too, and could raise an error.
+        BoundQuery projected = query.project(binder, !binder.hasAdaptivePlans());
         return new BoundFrom(
                 projected.source(),
                 new RangeVariable(
@@ -403,6 +404,7 @@ final class FromBinder {
             case RIGHT -> new Source.OuterJoin(right.source, left.source, conditions, false);
         };
         if (join.usingAlias() != null) {
+            binder.denyReplayBefore(3, "an alias of USING");
             variables = combineVariables(
                     new BoundFrom(source, variables, columns),
                     new BoundFrom(source, new RangeVariable(join.usingAlias(), mergedColumns)));

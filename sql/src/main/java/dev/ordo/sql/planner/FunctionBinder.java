@@ -155,9 +155,11 @@ final class FunctionBinder {
                 .map(SqlType.Field::name)
                 .toList()
                 .indexOf(name);
-        return fieldIndex >= 0
-                ? Construct.createFieldSelection(argument, fieldIndex)
-                : coercions.coerce(argument, castType, CastContext.EXPLICIT);
+        if (fieldIndex < 0) {
+            return coercions.coerce(argument, castType, CastContext.EXPLICIT);
+        }
+        binder.denyReplayBefore(3, "a call that selects the field " + name);
+        return Construct.createFieldSelection(argument, fieldIndex);
     }
 
     private Scalar bindAggregate() {

@@ -177,6 +177,9 @@ final class ModificationBinder {
         for (DmlStatement.InsertTarget insertTarget : targets) {
             Column column = getColumn(table, insertTarget.column());
             boolean isPartial = !insertTarget.subscripts().isEmpty();
+            if (isPartial) {
+                binder.denyReplayBefore(3, "a subscript in the columns of INSERT");
+            }
             Boolean wasPartial = isPartialByName.put(column.name(), isPartial);
             if (wasPartial != null && !(wasPartial && isPartial)) {
                 throw createRepeatedColumn(column.name());
@@ -204,6 +207,9 @@ final class ModificationBinder {
                                 .getValues())
                         .toList();
                 QueryBinder.checkRowLengths(expandedRows);
+                if (expandedRows.size() > 1) {
+                    binder.denyReplayBefore(3, "a star in VALUES");
+                }
                 return binder.queries.scanValues(expandedRows);
             }
             QueryBinder.checkRowLengths(values.rows());

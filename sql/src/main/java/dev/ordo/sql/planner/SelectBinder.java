@@ -56,6 +56,9 @@ final class SelectBinder {
         targets = block.bindAt(
                 SelectBlock.Position.OUTPUT,
                 () -> createBinder("the select list").bindItems(select.items()));
+        if (select.items().isEmpty() && select.from().isEmpty() && select.where() == null) {
+            binder.denyReplayBefore(3, "a SELECT without columns and tables");
+        }
         addRowVersions();
         columnCount = targets.size();
         if (columnCount > MAX_COLUMN_COUNT) {
