@@ -17,7 +17,7 @@ class BroadcastSimulationTest {
     void keepsInvariantWithRandomTimeoutsAndBandwidths() {
         SeedRunner.runSeeds(
                 500,
-                seed -> new RandomSimulation(seed, BroadcastSimulationTest::createApplication, Ordering.SEQUENCER, true)
+                seed -> new RandomSimulation(seed, BroadcastSimulationTest::createApplication, RandomSimulation.Variant.RANDOM_LIMITS)
                         .run());
     }
 
@@ -29,7 +29,7 @@ class BroadcastSimulationTest {
     }
 
     static long simulate(long seed) {
-        return new RandomSimulation(seed, BroadcastSimulationTest::createApplication).run();
+        return new RandomSimulation(seed, BroadcastSimulationTest::createApplication, RandomSimulation.Variant.DEFAULT).run();
     }
 
     static Application createApplication(SimulatedCluster cluster) {

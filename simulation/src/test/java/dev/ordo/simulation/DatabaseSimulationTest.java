@@ -11,7 +11,7 @@ class DatabaseSimulationTest {
     void keepsPromisesUnderRandomFaults() {
         LongAdder replayCount = new LongAdder();
         SeedRunner.runSeeds(1000, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, SqlApplication::new);
+            RandomSimulation simulation = new RandomSimulation(seed, SqlApplication::new, RandomSimulation.Variant.DEFAULT);
             simulation.run();
             replayCount.add(((SqlApplication) simulation.getApplication()).checker.replayCount);
         });
@@ -24,7 +24,7 @@ class DatabaseSimulationTest {
     void keepsEscrowColumnsExactUnderRandomFaults() {
         LongAdder escrowCommitCount = new LongAdder();
         SeedRunner.runSeeds(100, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, cluster -> new SqlApplication(cluster, true));
+            RandomSimulation simulation = new RandomSimulation(seed, cluster -> new SqlApplication(cluster, true), RandomSimulation.Variant.DEFAULT);
             simulation.run();
             escrowCommitCount.add(((SqlApplication) simulation.getApplication()).checker.escrowCommitCount);
         });
@@ -57,6 +57,6 @@ class DatabaseSimulationTest {
     }
 
     static long simulate(long seed) {
-        return new RandomSimulation(seed, SqlApplication::new).run();
+        return new RandomSimulation(seed, SqlApplication::new, RandomSimulation.Variant.DEFAULT).run();
     }
 }

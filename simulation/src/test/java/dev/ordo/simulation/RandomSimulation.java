@@ -19,6 +19,13 @@ import java.util.function.Function;
  * liveness is checked twice: with all sites, and with a bare majority.
  */
 final class RandomSimulation {
+    enum Variant {
+        DEFAULT,
+        TIMESTAMP_ORDER,
+        /** The failure timeout and the sites' bandwidths are random too. */
+        RANDOM_LIMITS
+    }
+
     private static final int[] SITE_COUNTS = {1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 5, 5, 7};
     private static final long FAULT_PERIOD_NANOS = 8 * SECOND;
     /** Covers the longest fault that may still be running, a state transfer, and catching up through tiny buffers. */
@@ -29,20 +36,9 @@ final class RandomSimulation {
     private final EventLoop loop;
     private final SimulatedCluster cluster;
 
-    RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory) {
-        this(seed, applicationFactory, Ordering.SEQUENCER);
-    }
-
-    RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory, Ordering ordering) {
-        this(seed, applicationFactory, ordering, false);
-    }
-
-    /** With drawsLimits, the failure timeout and the sites' bandwidths are random too. */
-    RandomSimulation(
-            long seed,
-            Function<SimulatedCluster, Application> applicationFactory,
-            Ordering ordering,
-            boolean drawsLimits) {
+    RandomSimulation(long seed, Function<SimulatedCluster, Application> applicationFactory, Variant variant) {
+        boolean drawsLimits = variant == Variant.RANDOM_LIMITS;
+        Ordering ordering = variant == Variant.TIMESTAMP_ORDER ? Ordering.TIMESTAMP : Ordering.SEQUENCER;
         loop = new EventLoop(seed);
         long failureTimeoutNanos = drawsLimits
                 ? loop.random.nextLong(150 * MILLISECOND, 600 * MILLISECOND)
