@@ -35,6 +35,9 @@ public final class AdmissionControl {
     /** Under overload, a commit waits at most this long for the window. With the timer's resolution, it is the target. */
     private static final long MAX_WAIT_NANOS = TARGET_DELAY_NANOS * 3 / 4;
 
+    /** Pacing allows bursts of this duration, since congested links space batches by up to half of it. */
+    private static final long MAX_BURST_NANOS = TARGET_DELAY_NANOS / 2;
+
     private final Store store;
     private final PeerProgress progress;
     private final BooleanSupplier isLeaseCurrent;
@@ -121,7 +124,7 @@ public final class AdmissionControl {
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
-        submitter.grantCredit(controller.getPacingBytes(Math.min(nowNanos - tickNanos, TARGET_DELAY_NANOS)));
+        submitter.grantCredit(controller.getPacingBytes(Math.min(nowNanos - tickNanos, TARGET_DELAY_NANOS)), controller.getPacingBytes(MAX_BURST_NANOS));
         tickNanos = nowNanos;
         if (controller.isOverloaded()) {
             limitBytes = controller.getWindowBytes() * 9 / 8;

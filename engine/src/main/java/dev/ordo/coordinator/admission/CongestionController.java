@@ -59,7 +59,7 @@ final class CongestionController {
     /** While a peer lags, an overloaded site keeps to {@link #HEADROOM_UTILIZATION} for this long after each queue. */
     private static final long HEADROOM_NANOS = 10 * TARGET_DELAY_NANOS;
 
-    private static final double HEADROOM_UTILIZATION = 0.8;
+    private static final double HEADROOM_UTILIZATION = 0.88;
 
     private final long initialWindowBytes;
     private final LinkDelayEstimator links = new LinkDelayEstimator();
@@ -139,7 +139,7 @@ final class CongestionController {
         boolean hasQueue = delayNanos > SATURATION_NANOS / 2 || queueDelayNanos > SATURATION_NANOS;
         updateRate(payloads, hasQueue);
         boolean isSaturated = delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
-        long lagNanos = (long) (sample.applyDelayNanos() * LAG_WEIGHT);
+        long lagNanos = hasCongestedLinks ? queueDelayNanos : (long) (sample.applyDelayNanos() * LAG_WEIGHT);
         long backlogNanos = sample.hasManyClients() ? sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos) : 0;
         overload.handleSample(
                 responseDelayNanos, backlogNanos, isSaturated || remainingHeadroomNanos > 0, elapsedNanos);

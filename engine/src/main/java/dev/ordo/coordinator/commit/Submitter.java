@@ -152,9 +152,9 @@ public final class Submitter {
         scheduleFlush();
     }
 
-    /** Lets byteCount more of {@link TrafficClass#TRANSACTION} be sent. An overdraft carries over, and unused credit does not. */
-    public void grantCredit(long byteCount) {
-        creditBytes.updateAndGet(remainingBytes -> Math.min(remainingBytes, 0) + byteCount);
+    /** Lets byteCount more of {@link TrafficClass#TRANSACTION} be sent, and at most maxBurstBytes at once. */
+    public void grantCredit(long byteCount, long maxBurstBytes) {
+        creditBytes.updateAndGet(remainingBytes -> Math.min(remainingBytes + byteCount, maxBurstBytes));
         scheduleFlush();
     }
 
