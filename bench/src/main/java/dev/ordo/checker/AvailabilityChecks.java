@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Checks that connected sites answer in time, and that cut-off sites refuse. */
@@ -24,10 +25,11 @@ final class AvailabilityChecks {
     private final FaultFigures figures;
     private final Violations violations;
 
-    AvailabilityChecks(History history, Set<Integer> sites, FaultFigures figures, Violations violations) {
+    AvailabilityChecks(
+            History history, Set<Integer> sites, IntPredicate isReplica, FaultFigures figures, Violations violations) {
         this.history = history;
         this.sites = sites;
-        this.connectivity = new Connectivity(history, sites);
+        this.connectivity = new Connectivity(history, sites, isReplica);
         this.figures = figures;
         this.violations = violations;
     }

@@ -1,5 +1,6 @@
 package dev.ordo.checker;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * When each site counts as connected. A site is not connected from a fault's start until it acknowledges an update
@@ -21,9 +23,6 @@ final class Connectivity {
     /** The time from the end of a site's fault to its next commit, its next fault, or the history's end. */
     record Recovery(int site, long startMicros, long endMicros) {}
 
-    /** Ids from this one on belong to replicas, which do not count toward a majority. */
-    private static final int MIN_REPLICA_ID = 64;
-
     private final NavigableMap<Integer, RangeSet<Long>> outagesBySite = new TreeMap<>();
     /** For each site, the end of each acknowledged update by its start. */
     private final Map<Integer, NavigableMap<Long, Long>> commitsBySite = new HashMap<>();
@@ -31,7 +30,7 @@ final class Connectivity {
     private final List<Recovery> recoveries = new ArrayList<>();
     private final Range<Long> period;
 
-    Connectivity(History history, Set<Integer> sites) {
+    Connectivity(History history, Set<Integer> sites, IntPredicate isReplica) {
         period = Range.closed(
                 history.attempts().stream()
                         .mapToLong(attempt -> attempt.startMicros)
@@ -54,7 +53,7 @@ final class Connectivity {
                     .forEach(fault -> faults.add(Range.closedOpen(fault.startMicros(), fault.endMicros())));
             addOutages(site, faults);
         }
-        RangeSet<Long> majorityOutages = findMajorityOutages();
+        RangeSet<Long> majorityOutages = findMajorityOutages(isReplica);
         sites.forEach(site -> addOutages(site, majorityOutages));
     }
 
@@ -85,9 +84,9 @@ final class Connectivity {
         }
     }
 
-    private RangeSet<Long> findMajorityOutages() {
+    private RangeSet<Long> findMajorityOutages(IntPredicate isReplica) {
         var outageCountChanges = new TreeMap<Long, Integer>();
-        var outagesByVoter = outagesBySite.headMap(MIN_REPLICA_ID);
+        var outagesByVoter = Maps.filterKeys(outagesBySite, site -> !isReplica.test(site));
         for (RangeSet<Long> outages : outagesByVoter.values()) {
             for (Range<Long> outage : outages.asRanges()) {
                 outageCountChanges.merge(outage.lowerEndpoint(), 1, Integer::sum);

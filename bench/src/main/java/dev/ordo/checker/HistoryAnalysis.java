@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Runs all checks on a history, in O(n log n) time. */
@@ -23,7 +24,12 @@ public final class HistoryAnalysis {
     private final FaultFigures figures;
     private final Map<String, Long> answerCounts = new TreeMap<>();
 
-    HistoryAnalysis(List<Attempt> attempts, List<FaultWindow> faults, List<SiteLists> sites, Duration clockSkew) {
+    HistoryAnalysis(
+            List<Attempt> attempts,
+            List<FaultWindow> faults,
+            List<SiteLists> sites,
+            Duration clockSkew,
+            IntPredicate isReplica) {
         this.attempts = attempts.stream()
                 .sorted(Comparator.comparingLong(attempt -> attempt.startMicros))
                 .toList();
@@ -39,6 +45,7 @@ public final class HistoryAnalysis {
         new AvailabilityChecks(
                         history,
                         sites.stream().map(SiteLists::site).collect(Collectors.toCollection(TreeSet::new)),
+                        isReplica,
                         figures,
                         violations)
                 .run();
@@ -47,10 +54,11 @@ public final class HistoryAnalysis {
         }
     }
 
-    /** Analyzes the files of {@code directory}. {@code clockSkew} bounds the difference between the recorders' clocks. */
-    public static HistoryAnalysis analyze(HistoryDirectory directory, Duration clockSkew) throws IOException {
+    /** Analyzes the files of {@code directory}. {@code clockSkew} bounds the difference between the recorders' clocks. The ids that satisfy {@code isReplica} do not count toward a majority. */
+    public static HistoryAnalysis analyze(HistoryDirectory directory, Duration clockSkew, IntPredicate isReplica)
+            throws IOException {
         return new HistoryAnalysis(
-                directory.readAttempts(), directory.readFaults(), directory.readFinalLists(), clockSkew);
+                directory.readAttempts(), directory.readFaults(), directory.readFinalLists(), clockSkew, isReplica);
     }
 
     public Set<Check> getFailedChecks() {

@@ -81,7 +81,7 @@ class HistoryAnalysisTest {
         addAttempt(0, append(X, 1));
         setList(X, 1);
         var sites = List.of(new SiteLists(1, lists, counters), new SiteLists(2, Map.of(), counters));
-        assertThat(new HistoryAnalysis(attempts, faults, sites, Duration.ZERO).getFailedChecks())
+        assertThat(new HistoryAnalysis(attempts, faults, sites, Duration.ZERO, _ -> false).getFailedChecks())
                 .containsExactly(Check.DIVERGED_SITE);
     }
 
@@ -315,7 +315,7 @@ class HistoryAnalysisTest {
         }
         directory.appendFault(new FaultWindow("kill", Effect.UNAVAILABLE, Set.of(3), 0, 1));
         directory.writeFinalLists(List.of(new SiteLists(1, lists, counters)));
-        assertThat(HistoryAnalysis.analyze(directory, Duration.ZERO).getFailedChecks())
+        assertThat(HistoryAnalysis.analyze(directory, Duration.ZERO, _ -> false).getFailedChecks())
                 .containsExactly(Check.STRICT_READ);
 
         Path file = path.resolve("attempts-v1-1.jsonl.gz");
@@ -375,7 +375,8 @@ class HistoryAnalysisTest {
                         Stream.of(1, 2, 3)
                                 .map(site -> new SiteLists(site, lists, counters))
                                 .toList(),
-                        clockSkew)
+                        clockSkew,
+                        _ -> false)
                 .getFailedChecks();
     }
 

@@ -1,23 +1,14 @@
 package dev.ordo.transaction;
 
-import dev.ordo.coordinator.commit.Futures;
-import dev.ordo.coordinator.commit.Submitter;
-import dev.ordo.coordinator.consistency.Attachments;
-import dev.ordo.coordinator.contention.CommitIntents;
 import dev.ordo.coordinator.contention.ConflictPredictor;
-import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
-import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.PredicateRead;
 import dev.ordo.statemachine.Step;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes an update transaction at its COMMIT, and hands it to a {@link PendingCommit}. */

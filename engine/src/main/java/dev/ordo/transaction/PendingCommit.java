@@ -9,12 +9,8 @@ import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.BufferedResult;
-import dev.ordo.statemachine.CommitGuards;
-import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
-import dev.ordo.statemachine.PredicateRead;
-import dev.ordo.statemachine.Step;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -159,7 +155,9 @@ final class PendingCommit {
 
     private void handleChunksEnd(boolean isSent) {
         if (isSent) {
-            deadlineNanos = site.scheduler.getNanoTime() + site.timeouts.submissionNanos() + message.chunkCount() * TIMEOUT_NANOS_PER_CHUNK;
+            deadlineNanos = site.scheduler.getNanoTime()
+                    + site.timeouts.submissionNanos()
+                    + message.chunkCount() * TIMEOUT_NANOS_PER_CHUNK;
             submitCommit();
         } else {
             abandon(site.lease.isCurrent() ? createDroppedError() : gate.createRefusal(true));
@@ -172,7 +170,10 @@ final class PendingCommit {
         boolean needsProgress = site.attachments.isAttachedElsewhere(client)
                 && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
         Futures.whenDone(
-                site.submitter.submit(message, deadlineNanos - site.scheduler.getNanoTime(), needsProgress ? new Message.RequestProgress() : null),
+                site.submitter.submit(
+                        message,
+                        deadlineNanos - site.scheduler.getNanoTime(),
+                        needsProgress ? new Message.RequestProgress() : null),
                 this::handleDelivery,
                 this::handleInternalError);
     }
@@ -244,7 +245,7 @@ final class PendingCommit {
         future.completeExceptionally(error);
     }
 
-    private    SqlException createConflictError(Outcome.Conflict conflict) {
+    private SqlException createConflictError(Outcome.Conflict conflict) {
         recordContender(conflict.stepIndex(), conflict.key());
         return transaction.conflictReport.createError(site, message, conflict, roleName);
     }
@@ -252,16 +253,14 @@ final class PendingCommit {
     private void recordContender(int stepIndex, byte[] key) {
         site.hotRows.recordContender(
                 key,
-                new HotRows.Contender(
-                        transaction.conflictReport.findStatementText(stepIndex, key), clientIdentity));
+                new HotRows.Contender(transaction.conflictReport.findStatementText(stepIndex, key), clientIdentity));
     }
 
     private SqlException createUnknownOutcomeError(String reason) {
         site.counters.unknownOutcomes.increment();
         return new SqlException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "the outcome of the transaction is unknown: site %d %s"
-                                .formatted(site.config.siteId(), reason))
+                        "the outcome of the transaction is unknown: site %d %s".formatted(site.config.siteId(), reason))
                 .withHint(
                         message.requestKey() != null
                                 ? "Call ordo_resolve_request with its request id at another site."

@@ -3,7 +3,6 @@ package dev.ordo.simulation;
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.broadcast.Ordering;
 import org.junit.jupiter.api.Test;
 
 /** The broadcast under random faults, with opaque payloads. */
@@ -17,7 +16,10 @@ class BroadcastSimulationTest {
     void keepsInvariantWithRandomTimeoutsAndBandwidths() {
         SeedRunner.runSeeds(
                 500,
-                seed -> new RandomSimulation(seed, BroadcastSimulationTest::createApplication, RandomSimulation.Variant.RANDOM_LIMITS)
+                seed -> new RandomSimulation(
+                                seed,
+                                BroadcastSimulationTest::createApplication,
+                                RandomSimulation.Variant.RANDOM_LIMITS)
                         .run());
     }
 
@@ -29,7 +31,8 @@ class BroadcastSimulationTest {
     }
 
     static long simulate(long seed) {
-        return new RandomSimulation(seed, BroadcastSimulationTest::createApplication, RandomSimulation.Variant.DEFAULT).run();
+        return new RandomSimulation(seed, BroadcastSimulationTest::createApplication, RandomSimulation.Variant.DEFAULT)
+                .run();
     }
 
     static Application createApplication(SimulatedCluster cluster) {

@@ -11,7 +11,8 @@ class DatabaseSimulationTest {
     void keepsPromisesUnderRandomFaults() {
         LongAdder replayCount = new LongAdder();
         SeedRunner.runSeeds(1000, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, SqlApplication::new, RandomSimulation.Variant.DEFAULT);
+            RandomSimulation simulation =
+                    new RandomSimulation(seed, SqlApplication::new, RandomSimulation.Variant.DEFAULT);
             simulation.run();
             replayCount.add(((SqlApplication) simulation.getApplication()).checker.replayCount);
         });
@@ -24,7 +25,8 @@ class DatabaseSimulationTest {
     void keepsEscrowColumnsExactUnderRandomFaults() {
         LongAdder escrowCommitCount = new LongAdder();
         SeedRunner.runSeeds(100, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, cluster -> new SqlApplication(cluster, true), RandomSimulation.Variant.DEFAULT);
+            RandomSimulation simulation = new RandomSimulation(
+                    seed, cluster -> new SqlApplication(cluster, true), RandomSimulation.Variant.DEFAULT);
             simulation.run();
             escrowCommitCount.add(((SqlApplication) simulation.getApplication()).checker.escrowCommitCount);
         });
@@ -39,7 +41,8 @@ class DatabaseSimulationTest {
         LongAdder replicaCommitCount = new LongAdder();
         LongAdder changeCount = new LongAdder();
         SeedRunner.runSeeds(100, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, SqlApplication::createWithReplicas);
+            RandomSimulation simulation =
+                    new RandomSimulation(seed, SqlApplication::createWithReplicas, RandomSimulation.Variant.DEFAULT);
             simulation.run();
             SqlApplication application = (SqlApplication) simulation.getApplication();
             replicaCommitCount.add(application.checker.replicaCommitCount);

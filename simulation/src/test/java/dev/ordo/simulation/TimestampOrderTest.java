@@ -93,7 +93,8 @@ class TimestampOrderTest {
     private static void runSeeds(int seedCount, Function<SimulatedCluster, Application> applicationFactory) {
         LongAdder mergedEntryCount = new LongAdder();
         SeedRunner.runSeeds(seedCount, seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, applicationFactory, RandomSimulation.Variant.TIMESTAMP_ORDER);
+            RandomSimulation simulation =
+                    new RandomSimulation(seed, applicationFactory, RandomSimulation.Variant.TIMESTAMP_ORDER);
             simulation.run();
             mergedEntryCount.add(simulation.countMergedEntries());
         });

@@ -10,6 +10,7 @@ import dev.ordo.checker.Recorder;
 import dev.ordo.checker.StreamConsumer;
 import dev.ordo.cli.cluster.LocalCluster;
 import dev.ordo.server.config.Setting;
+import dev.ordo.statemachine.ReplicaTable;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
@@ -92,7 +93,7 @@ public final class FaultTestRun {
             railResult = rail.stop();
         }
         ListTable.saveFinalLists(cluster.getNodeEndpoints(), cluster.getNodeIds(), history);
-        HistoryAnalysis analysis = HistoryAnalysis.analyze(history, Duration.ofMillis(1));
+        HistoryAnalysis analysis = HistoryAnalysis.analyze(history, Duration.ofMillis(1), ReplicaTable::isReplicaId);
         analysis.print(output);
         analysis.getFailedChecks().forEach(check -> failures.add("history check " + check));
         failures.addAll(ResultChecker.check(cluster.getNodeEndpoints(), List.of(railResult), false, output));

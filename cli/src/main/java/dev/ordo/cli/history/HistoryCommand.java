@@ -6,6 +6,7 @@ import dev.ordo.checker.HistoryDirectory;
 import dev.ordo.checker.ListTable;
 import dev.ordo.checker.Recorder;
 import dev.ordo.cli.bench.TargetOptions;
+import dev.ordo.statemachine.ReplicaTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -95,7 +96,8 @@ public final class HistoryCommand {
                     IntStream.rangeClosed(1, endpoints.size()).boxed().toList(),
                     directory);
         }
-        HistoryAnalysis analysis = HistoryAnalysis.analyze(directory, Duration.ofMillis(clockSkewMillis));
+        HistoryAnalysis analysis =
+                HistoryAnalysis.analyze(directory, Duration.ofMillis(clockSkewMillis), ReplicaTable::isReplicaId);
         analysis.print(System.out);
         return analysis.getFailedChecks().isEmpty() ? 0 : 1;
     }

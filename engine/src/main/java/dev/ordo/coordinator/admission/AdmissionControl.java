@@ -124,7 +124,9 @@ public final class AdmissionControl {
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
-        submitter.grantCredit(controller.getPacingBytes(Math.min(nowNanos - tickNanos, TARGET_DELAY_NANOS)), controller.getPacingBytes(MAX_BURST_NANOS));
+        submitter.grantCredit(
+                controller.getPacingBytes(Math.min(nowNanos - tickNanos, TARGET_DELAY_NANOS)),
+                controller.getPacingBytes(MAX_BURST_NANOS));
         tickNanos = nowNanos;
         if (controller.isOverloaded()) {
             limitBytes = controller.getWindowBytes() * 9 / 8;
