@@ -121,6 +121,22 @@ class TriggerReplayTest {
         assertThat(catchError(client::commit).code()).isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"PERFORM pg_trigger_depth()", "IF false THEN DROP TRIGGER t ON stock; END IF"})
+    void replaysTriggerSyntaxOnlyOnceAllSitesKnowIt(String statement) {
+        String block = "DO $$ BEGIN %s; %s; END $$".formatted(SELL, statement);
+        client.execute(block);
+        otherClient.run(SELL);
+        client.commit();
+
+        VirtualCluster mixedCluster = new VirtualCluster(1, 2);
+        TestClient mixedClient = mixedCluster.connect(1);
+        mixedClient.run("CREATE TABLE stock AS SELECT 1 AS id, 0 AS sold");
+        mixedClient.execute(block);
+        mixedCluster.connect(1).run(SELL);
+        assertThat(catchError(mixedClient::commit).code()).isEqualTo("40001");
+    }
+
     @Test
     void keepsAForeignKeyWhenATriggerSkipsItsAction() {
         client.run("CREATE TABLE sales (stock_id int REFERENCES stock ON DELETE CASCADE)");

@@ -57,6 +57,10 @@ final class Activation {
     private List<OpenCursor> cursors = List.of();
 
     Activation(Compilation compilation, List<Variable> outputs, SqlType resultType, Execution execution) {
+        if (compilation.hasDdl && !execution.isReplay()) {
+            // A site of the previous release may be unable to parse the body, even if the DDL is not reached.
+            execution.denyReplayBefore(3, "a routine that contains DDL");
+        }
         this.compilation = compilation;
         this.outputs = outputs;
         this.resultType = resultType;

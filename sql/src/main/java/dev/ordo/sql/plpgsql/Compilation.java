@@ -1,5 +1,6 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
@@ -44,6 +45,7 @@ final class Compilation {
     int minClusterVersion;
 
     boolean hasDynamicRecord;
+    boolean hasDdl;
     Variables.Precedence precedence = Variables.Precedence.ERROR;
     private int nestingDepth;
     private int statementCount;
@@ -74,6 +76,7 @@ final class Compilation {
 
     /** Returns statement, bound to the variables that are now in scope. */
     EmbeddedSql embed(Statement statement) {
+        hasDdl |= statement instanceof DdlStatement;
         return new EmbeddedSql(
                 statement,
                 this,
