@@ -63,4 +63,5 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Reading table files without RocksDB](table-reader.md)
 - [Timestamp order: below the sequencer's latency floor](timestamp-order.md)
 - [Compressing single values](value-compression.md)
+- [The write path, background priorities and large transactions](write-path.md)
 - [SQL values and their encodings](values-and-codecs.md)

@@ -16,8 +16,7 @@ A site held all chunks and all of their writes at once. It now reads one chunk a
 of 240 MB commit on budgets of 2 GB. Each site also declares its heap in the order, and an origin refuses a transaction of
 over a third of the smallest. A site that restarts with a smaller heap is not covered until it has declared that.
 
-Applying such a transaction still holds up other commits for longer than 100 ms. Avoiding that needs writes that are stored
-ahead of the commit and become visible at once, which the store does not have.
+Its writes are now [staged ahead of the commit](write-path.md#large-transactions).
 
 ## Skipping an entry
 

@@ -43,7 +43,7 @@ fifth smaller than LZ4 on its sample.
 In the files a booking takes 75 bytes instead of 111, and the full import 15 GB instead of 21.
 
 The costs: decoding runs at only 150 to 300 MB/s, so a scan of wide text rows is slower than with LZ4. Tables that get no model, and values over
-32 KB, have lost ZSTD. A store keeps up to 1,024 models of 1 to 30 KB for ever, and reuses them for other tables.
+32 KB, have lost ZSTD. A store keeps up to 1,024 models of typically 1 to 30 KB for ever, and reuses them for other tables.
 
 ## What went wrong
 
