@@ -61,7 +61,8 @@ final class MessageDispatcher {
     /** Returns whether a message that {@link #startsStatement} starts a query outside an update. It stays unread. */
     static boolean startsQuery(MessageReader reader, ClientSession session) {
         char type = reader.getMessageType();
-        if (session.isUpdating()) {
+        // The query of a session that mostly updates usually opens an update, as in load, change and save.
+        if (session.isUpdating() || session.runsMostlyUpdates()) {
             return false;
         }
         try {
