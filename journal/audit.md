@@ -169,6 +169,8 @@ statements did not produce.
 | Cursors whose functions write, with savepoints | PostgreSQL 15, on 9,582 random statements | No difference |
 | Spilled sorts and aggregates | PostgreSQL 15, on 21 queries over 400,000 rows, with keys that are equal in different representations | No difference |
 | Moving a session to another event loop | `netty-transport` 4.2.21: cached executors, pending reads and writes, a close without a registration | No fault |
+| 0.1.0 and 0.2.0 in one cluster | Both releases' results for 35,827 expressions over the replayable overloads, 1,081 statements of the comparison tests, and the row order of 2,500 random queries; a forced replay of the differences; the changes of the parser and the binders | One fault, in nine forms |
+| The same cluster under the serial oracle's statements | 21,000 statements within the subset, and 27,000 of any kind with replay off, from nine concurrent clients | Equal rows at all sites. Outside the subset, the upgraded sites stop, as documented |
 
 Not checked again: libpq's source, and the rest of Netty's.
 
@@ -187,6 +189,7 @@ Only the fault of the state transfer is in 0.1.0.
 
 | Effect | Reproduction | Cause | Fix |
 | --- | --- | --- | --- |
+| Sites diverge during an upgrade | A replay of `JOIN ... USING (id) AS j`, `extract(julian ...)` or other SQL that 0.1.0 rejects | The frozen log covers only SQL that the old release accepts, so new syntax had no gate | It is replayed from cluster version 3 |
 | Not serializable | `DROP ... IF EXISTS` committed after another site had created the object | DDL that changes nothing left no read of the catalog | It records one |
 | Wrong rows | A read-only transaction waited for an advisory lock whose holder rewrote a table, and then counted no rows in it | The snapshot moved forward, but the plan stayed | A change of the catalog causes a new execution, or 40001 |
 | Wrong rows | A query of the catalog before the lock stayed valid after the holder's DDL | The move of the snapshot ignored reads of the catalog | The same |
@@ -204,4 +207,5 @@ Only the fault of the state transfer is in 0.1.0.
 - An `UPDATE` or `DELETE` of no rows succeeds in a read-only transaction. PostgreSQL raises 25006.
 - `ON CONFLICT DO UPDATE` updates a row that the statement's own trigger has changed. PostgreSQL raises 21000.
 - `TRUNCATE` and `ALTER TABLE` succeed under the transaction's open cursor, which keeps its rows. PostgreSQL raises 55006.
+- No test finds new syntax that lacks a `denyReplayBefore`. Only a comparison with the previous release does.
 - `ordo_set_replay(false)` does not keep certification from evaluating the conditions of predicate reads and new constraints.
