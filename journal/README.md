@@ -54,6 +54,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The change stream: where it is stored, and what a position is](change-stream.md)
 - [Whose request id it is, and for how long](request-id-ownership.md)
 - [The cost of a client request, and the tail at the peak](request-path.md)
+- [Event loops for clients: fewer, and separate ones for updates](client-event-loops.md)
 - [Rolled-back disks, clones and the last good copy](rollbacks-and-last-copies.md)
 - [A rolling restart under load](rolling-restart.md)
 - [Bounding what a client makes a site hold](session-memory.md)

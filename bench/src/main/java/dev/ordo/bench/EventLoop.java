@@ -71,7 +71,8 @@ final class EventLoop implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private void submitTask(Runnable task) {
+    /** Runs {@code task} on the platform thread. */
+    void submitTask(Runnable task) {
         tasks.add(task);
         if (isSelecting) {
             selector.wakeup();

@@ -36,6 +36,7 @@ public final class LoadGenerator {
 
     private final RunSettings settings;
     private final PrintStream progress;
+    private final Runnable updateThreadSetup;
     private final List<SiteClient> clients = new ArrayList<>();
     private final List<EventLoop> loops = new ArrayList<>();
     private final Map<WorkerPool, EventLoop> loopByPool = new LinkedHashMap<>();
@@ -46,6 +47,12 @@ public final class LoadGenerator {
     private volatile boolean isStopRequested;
 
     public LoadGenerator(RunSettings settings, PrintStream progress) {
+        this(settings, progress, () -> {});
+    }
+
+    /** Each event loop for updates first runs {@code updateThreadSetup}, which may raise its thread's priority. */
+    public LoadGenerator(RunSettings settings, PrintStream progress, Runnable updateThreadSetup) {
+        this.updateThreadSetup = updateThreadSetup;
         this.settings = settings;
         this.progress = progress;
     }
@@ -116,6 +123,7 @@ public final class LoadGenerator {
         double updateRate = settings.updateRate() * Math.max(1, settings.burst().factor());
         List<EventLoop> updateLoops = startEventLoops(
                 updateRate * (ROUND_TRIPS_PER_UPDATE + settings.variation().seatsPerSale() - 1), true);
+        updateLoops.forEach(loop -> loop.submitTask(updateThreadSetup));
         List<EventLoop> readLoops = startEventLoops(settings.readRate(), false);
         var sharedBookingId = new AtomicLong();
         List<Endpoint> readEndpoints = settings.variation().readEndpoints();

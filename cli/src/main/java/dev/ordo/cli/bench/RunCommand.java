@@ -7,6 +7,7 @@ import dev.ordo.bench.Report;
 import dev.ordo.bench.RunResult;
 import dev.ordo.bench.RunSettings;
 import dev.ordo.bench.Workload;
+import dev.ordo.storage.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,7 +160,7 @@ final class RunCommand implements Callable<Integer> {
         Path file = Files.createDirectories(target.getResultDirectory())
                 .resolve("%s-site-%d-%d%s"
                         .formatted(label, firstSite, System.currentTimeMillis(), RunResult.FILE_SUFFIX));
-        var generator = new LoadGenerator(settings, System.err);
+        var generator = new LoadGenerator(settings, System.err, ThreadPriority::raisePriority);
         var completion = new CountDownLatch(1);
         // Without this run's result, no later check could pass. So a termination signal waits for it.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
