@@ -42,6 +42,24 @@ fifth smaller than LZ4 on its sample.
 
 In the files a booking takes 75 bytes instead of 111, and the full import 15 GB instead of 21.
 
+At one site with 6,000 updates/s and 22,222 reads/s, the event loops went from 2.04 to 1.74 cores, and disk reads from 250 a second to
+under 10. That is one run each, on builds a few commits apart.
+
+`bench/scripts/one-site.sh keys` gives the server's CPU time for a read by primary key, in µs. These are the ranges of three alternating runs on
+8 cores of a shared, busy host. The sizes are `memory.block_cache` and `shared_buffers`, and all files are in the page cache.
+
+| key, distribution | Ordo, 32 MB | Ordo, 6 GB | PostgreSQL 15, 32 MB |
+| --- | --- | --- | --- |
+| uuid, uniform | 40 to 47 | 30 to 32 | 63 to 86 |
+| uuid, Zipf | 31 to 40 | 29 to 37 | 61 to 70 |
+| text, uniform | 39 to 44 | 26 to 31 | 61 to 92 |
+| text, Zipf | 31 to 35 | 27 to 31 | 61 to 66 |
+| integer and 1.5 KB rows, uniform | 37 to 40 | 21 to 31 | 56 to 63 |
+| integer and 1.5 KB rows, Zipf | 33 to 38 | 22 to 32 | 51 to 58 |
+
+By the medians, an uncached read costs 1.0 to 1.45 times a cached one, and PostgreSQL needs 1.4 to 1.9 times Ordo's CPU. The targets of
+1.3 and 2 are missed, and both ratios are worse than [before](table-reader.md#result): tables this small used LZ4 alone, and now pay for decoding.
+
 The costs: decoding runs at only 150 to 300 MB/s, so a scan of wide text rows is slower than with LZ4. Tables that get no model, and values over
 32 KB, have lost ZSTD. A store keeps up to 1,024 models of typically 1 to 30 KB for ever, and reuses them for other tables.
 
