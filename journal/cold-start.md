@@ -120,3 +120,47 @@ opened their ports after 3.9, 4.1 and 4.6 s instead of 4.1, 4.5 and 5.1 s; the l
 
 A lease tolerates a lag of 1.5 s, so a site was ready while it still lagged. `ReadinessGate` waits until it keeps within 100 ms of the
 order. Its effect was not measured by itself. The code that serves clients is still cold at that moment.
+
+## At 40 GB and the peak
+
+The [fault runs](fault-runs-at-full-size.md) saw restarts of 10 to 60 s. Their logs showed that no site had used the
+ahead-of-time cache: a copy had changed the jars' modification times. The launcher now resets them.
+
+These runs had nine machines of 8 cores on busy hosts. A site was killed and started again about 1.5 s later. Its generator
+knew no other site, and kept trying. Each row adds to the previous one. The rows restarted different sites, and single
+machines differ by 30%, so small steps are within the noise.
+
+| Change | From start to ready, s |
+| --- | --- |
+| None, with a usable cache | 15.4, 19.4 |
+| A flush every 8 s instead of 30, and statements wait for the first lease | 9.0, 10.7, 12.0, 14.6 |
+| Rows [compressed singly](compression.md), and a search tree over each file's index | 11.2, 12.0, 12.0 |
+| That tree is built from arrays, and libraries load beside the store | 12.3, 14.2 |
+| A working heap of 2.1 GB instead of 4 | 6.8, 8.8, 10.1, 12.6, 14.6 |
+| A log repair requests each range once | 8.3, 10.5, 11.2; on a later build 7.2, 7.3, 8.1 |
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| **A log repair flooded its own link.** The source answered from memory at once, and from the disk a little later. The requester took each overtaken range for lost, and asked for up to 24 MB again every 200 ms. Duplicates counted as silence, so it also changed sources | Fetching 6 s of the log took 1.5 to 6.3 s. In the simulation, 30 MB on a link of 10 MB/s took 7.0 s | Responses leave in request order, and only a later *request's* answer marks one as lost. The simulated case takes under 4.5 s. The earlier fix above had treated a symptom of this |
+| Refused statements came back at once | The client loops used 8 to 11 s of CPU before the site was ready | They wait for the first lease within their usual bound: 3 to 4 s of CPU |
+| Cold code reads a `MemorySegment` slowly | The index trees took 3.1 s of CPU | 1.7 s |
+| Each GB of heap costs about 2 s of page faults on these machines, with huge pages too | The live heap is 270 MB | A smaller working heap |
+| Netty initializes Bouncy Castle if it finds it, and its signed classes cannot be cached | 1 to 2 s, on the critical path | It is not on a site's class path |
+| Drivers chose a site as soon as it had a lease | A lease permits a lag of 1.5 s | `in_hot_standby` follows readiness |
+
+What remains of 7.5 s is about 3 s until the ports open, 0.6 s of handshakes, 3 s of catching up and 1 s in which the site proves
+that it keeps pace. The compilers take 12 to 15 of the 34 to 40 s of CPU.
+
+**The goal of 300 ms from readiness is met only as the site measures it, and not always.** Its commit p99 was 227, 211 and 323 ms in the first
+second, and at most 251 ms in the next nine. The generator holds 5 s of arrivals for a site that is down, and counts their wait. The
+machine has about two spare cores, so it worked that queue off in 8 to 10 s for updates, and in 16 to 24 s for reads. A site cannot see
+that queue, and a later readiness would miss the other goal.
+
+### Tried: other collectors
+
+| Collector, with transparent huge pages | Restart | Why not |
+| --- | --- | --- |
+| G1 | 8.1 and 9.8 s, beside 12.5 s with ZGC at another site. The cache can hold its lambdas | Pauses of 9 to 70 ms about once a second, against a goal of 5 ms for reads |
+| Generational Shenandoah | | Its one site lost its lease again and again, before any restart. The cause was not found |
+
+`-XX:-AOTClassLinking` saved 0.2 s of the starting thread's CPU on a very busy machine, and was not pursued.

@@ -172,3 +172,33 @@ At f49a3f4, seeds 1 to 200,000 of the broadcast simulation and of the database s
 deliveries delayed by 2,500 ms and its submissions by 300 ms. That schedule now commits, and is kept as
 `commitsWhenALateCommitFollowsOnlyExpiredLeasesOfAnAttachedSite`. The old test delays submissions by 2,400 ms instead, with
 the same assertion and bound. The change was reviewed independently of its author, and found as strict.
+
+## At 40 GB and the peak
+
+**A killed process closes its sockets last.** Linux frees its memory first, and ZGC's heap has pages of 4 KB. So on real machines a
+kill is detected by the timeout, like a silent cut, and the simulation's 318 ms do not apply.
+
+| Collector | From SIGKILL to a closed socket | Worst second's update p99 at the other sites |
+| --- | --- | --- |
+| ZGC, working heap of 4 GB | 560 to 860 ms | 557, 729 ms |
+| ZGC, 2.1 GB; a kill every 32 s | 370 to 400 ms | 630, 716, 544 ms |
+| The same; a kill every 50 s | 380 to 460 ms | 544, 520, 522 ms |
+| G1 with huge pages | 106 to 147 ms | 440 ms, at one site, once |
+
+**The target of 400 ms is missed.** The slower cases probably had a longer adaptive timeout, from pauses of cold sites in the preceding 30 s.
+Pauses of a site that is not eligible, as during its catch-up, no longer count. Not built:
+
+| Option | Why not |
+| --- | --- |
+| A child that shares the address space, so that the site's exit does not free it | It appears as a second site, with the same command line and resident size |
+| A thread with a descriptor table of its own, which holds one extra connection to each peer | Class loading and ZGC use descriptors on any Java thread |
+| A timeout of about 80 ms | Busy machines pause for that long |
+
+**A slow follower's death stalled all sites for 0.9 to 1.2 s.** Its payloads had arrived after their seqnos, so the last ones, which only
+the sequencer held, counted as queued and were not requested. They now count so only until their origin has been silent for 100 ms, plus twice the
+queueing allowance. The simulated case fell from 821 ms to under 450.
+
+**The role moved to a site that was catching up**, because its log was current long before its rows. A penalty in the placement cost would not have
+covered elections, where the longest log ranks first. So such a site is not eligible, but only while an eligible peer with direct links to a majority
+has applied more. The site that has applied most therefore never defers. Without the condition on links, a lagging bridge and a site behind it
+would make each other ineligible in turn. No rule of the model changes.
