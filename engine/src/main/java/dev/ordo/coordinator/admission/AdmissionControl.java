@@ -75,7 +75,7 @@ public final class AdmissionControl {
         this.intervalStartNanos = scheduler.getNanoTime();
         this.tickNanos = intervalStartNanos;
         this.share = new TrafficShare(siteId);
-        this.controller = new CongestionController(initialWindowBytes);
+        this.controller = new CongestionController(initialWindowBytes, intervalStartNanos);
         submitter.setWindowBytes(initialWindowBytes);
     }
 
@@ -146,7 +146,7 @@ public final class AdmissionControl {
         TrafficShare.Share currentShare = share.takeShare();
         Submitter.LatencySample latency = submitter.takeLatencySample();
         if (!isLeaseCurrent.getAsBoolean()) {
-            controller.handleOutage(progress.getMajorityDelayNanos(nowNanos));
+            controller.handleOutage(progress.getMajorityDelayNanos(nowNanos), nowNanos);
             return;
         }
         if (latency == null) {

@@ -2,6 +2,7 @@ package dev.ordo.coordinator.admission;
 
 import static dev.ordo.coordinator.Timeouts.TARGET_DELAY_NANOS;
 
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Submitter.LatencySample;
 
 /**
@@ -69,6 +70,9 @@ final class CongestionController {
     private long remainingHeadroomNanos;
     private boolean hasCongestedLinks;
 
+    /** When a majority was last saturated. */
+    private long majorityQueueNanos;
+
     // Exponentially weighted sums over the samples since a queue appeared.
     private double rateBytes;
     private double rateMessageCount;
@@ -80,7 +84,9 @@ final class CongestionController {
     private long elapsedNanos = SAMPLE_INTERVAL_NANOS;
 
     /** initialWindowBytes is also the least window while there is no sign of congestion. */
-    CongestionController(long initialWindowBytes) {
+    CongestionController(long initialWindowBytes, long nowNanos) {
+        this.sampleNanos = nowNanos;
+        this.majorityQueueNanos = nowNanos;
         this.initialWindowBytes = initialWindowBytes;
         this.windowBytes = initialWindowBytes;
     }
@@ -109,15 +115,21 @@ final class CongestionController {
         return overload.isOverloaded();
     }
 
-    /** Notes that the site has no lease. Unless the majority has a queue too, the cause is a fault and not the load. */
-    void handleOutage(long majorityDelayNanos) {
-        if (majorityDelayNanos <= SATURATION_NANOS) {
+    /** Notes that the site has no lease. Unless the majority has had a queue too, the cause is a fault and not the load. */
+    void handleOutage(long majorityDelayNanos, long nowNanos) {
+        recordMajorityDelay(majorityDelayNanos, nowNanos);
+        if (nowNanos - majorityQueueNanos > 2 * Timeouts.LEASE_NANOS) {
             overload.endOverload();
         }
     }
 
+    private void recordMajorityDelay(long delayNanos, long nowNanos) {
+        majorityQueueNanos = delayNanos > SATURATION_NANOS ? nowNanos : majorityQueueNanos;
+    }
+
     void handleSample(Sample sample, long nowNanos) {
         LatencySample payloads = sample.payloads();
+        recordMajorityDelay(sample.majorityDelayNanos(), nowNanos);
         elapsedNanos = Math.clamp(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS, STALL_FACTOR * elapsedNanos);
         long stallNanos = nowNanos - sampleNanos - elapsedNanos;
         sampleNanos = nowNanos;

@@ -60,7 +60,7 @@ final class OverloadDetector {
                     * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
             // Noise makes up to half of the samples fall, so those count less.
             boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
-            standingNanos = isCongested() && backlogNanos > TARGET_DELAY_NANOS
+            standingNanos = backlogNanos > (isCongested() ? TARGET_DELAY_NANOS : 2 * SEVERE_DELAY_NANOS)
                     ? Math.max(0, standingNanos + (isFalling ? -weightedNanos / 4 : weightedNanos))
                     : 0;
             isOverloaded = isSaturated && standingNanos >= MIN_STANDING_NANOS;

@@ -18,7 +18,7 @@ class CongestionControllerTest {
 
     private record Result(long completedCount, long refusedCount, long maxLatencyMillis) {}
 
-    private final CongestionController controller = new CongestionController(128 << 10);
+    private final CongestionController controller = new CongestionController(128 << 10, 0);
     private final ArrayDeque<Long> backlog = new ArrayDeque<>();
     private final ArrayDeque<InFlightMessage> inFlight = new ArrayDeque<>();
     private long capacityPerSecond = 1_000_000;
