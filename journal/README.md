@@ -17,6 +17,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Staggering and pacing compactions](compaction-pacing.md)
 - [Compression of imported rows](compression.md)
 - [Congestion control](congestion-control.md)
+- [Overload detection under faults](overload-detection.md)
 - [COPY beyond the transaction limit](copy-in-parts.md)
 - [How the cost grows with connections, transaction size and interface](cost-of-size-and-interface.md)
 - [Escrow columns](escrow-columns.md)

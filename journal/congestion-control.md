@@ -1,5 +1,7 @@
 # Congestion control
 
+The overload rule and `CatchUpHeadroom` were later replaced: see [overload detection](overload-detection.md).
+
 "Simulated" is the production engine and broadcast on nine simulated sites with the rail delays, 1,000 updates of 1 KB a second
 at each, and one seed. Each site's uplink is one unbounded FIFO queue, with packet headers. "Processes" are five sites on one
 shared, busy machine, one run each.
@@ -69,9 +71,3 @@ view at that moment. A chunk of 128 KB cannot be split, so links below about 1 M
 
 `Timeouts` leaves the lease at 1.5 s. Sites wait out each other's leases, so a value from a local setting would break P3 when two
 sites differ. It would have to be replicated state.
-
-## Open: `overload` on 2 cores
-
-At 88ba45c, with `FaultToleranceTest` limited to 2 cores of a machine at load 39, sites 1 and 3 refused updates but site 2 did not
-within 33 s, so the scenario failed. Its longest answer took 486 ms. The same test passes on 32 cores. We have not found the cause.
-It may be that the other sites' refusals keep one site's backlog under its limit. The test is unchanged.

@@ -56,11 +56,11 @@ acknowledged bookings. The site with the empty disk copied 20.5 GB in 222 s from
 
 | Finding | Evidence | State |
 | --- | --- | --- |
-| A throttle outlasted its cause by 7 s | After a bridge partition, sites 1, 2, 4 and 7 committed about 20 updates a second, while sites 6 and 8 committed all 2,150. Site 3 was catching up, and site 9 was copying | Open. The cause in the congestion control was not found |
+| A throttle outlasted its cause by 7 s | After a bridge partition, sites 1, 2, 4 and 7 committed about 20 updates a second, while sites 6 and 8 committed all 2,150. Site 3 was catching up, and site 9 was copying | [Fixed](overload-detection.md) |
 | A site lost its lease for 4.4 s, 5 s after it became active | It first reported `cut_off` for 0.5 s with no partition. Restarted sites often do so for 0.1 s. CPU starvation of a cold JVM that receives its clients' backlog is the likely cause | Open |
-| Answers of 3.05 to 3.08 s, two of them 40003 | All were at one site that reached the sequencer through a bridge, during the partition or within 4 s of its end | Open |
+| Answers of 3.05 to 3.08 s, two of them 40003 | All were at one site that reached the sequencer through a bridge, during the partition or within 4 s of its end | [Addressed](overload-detection.md) |
 | 53100 at one site for 8.2 s | The disks had 4.4 GB free at the start, the rows grew by 2.3 GB, and this site used 1.2 GB more for a time, probably to compact. The space returned by itself | The documented behaviour. It counts, because the rule has no window for it |
-| Three errors when clocks jumped ahead | The lease ends by the wall clock too, and a waiting resolution failed at once instead of waiting for the next lease, which came 0.1 s later | Open |
+| Three errors when clocks jumped ahead | The lease ends by the wall clock too, and a waiting resolution failed at once instead of waiting for the next lease, which came 0.1 s later | [Fixed](overload-detection.md) |
 
 Some restarted sites did not work off their generator's queue within 45 s, and its requests then took 4.4 s, while the recorder's
 clients at the same site were served normally. No check counts a queue at the client.
