@@ -14,8 +14,8 @@ final class OverloadDetector {
     /** At half of the severe delay, a backlog may stand eight times as long. */
     private static final long MIN_STANDING_NANOS = 6 * TARGET_DELAY_NANOS;
 
-    /** Even the smallest backlog is an overload after 20 times {@link #MIN_STANDING_NANOS}. */
-    private static final double MIN_SEVERITY = 0.05;
+    /** This much saturation within one congestion is an overload, even if its queue is short or empties for moments. */
+    private static final long MAX_SATURATED_NANOS = 80 * TARGET_DELAY_NANOS;
 
     /** Time counts only while updates keep completing. Before a view change, a few ever later ones still do. */
     private static final long MAX_INTERVAL_NANOS = CongestionController.SAMPLE_INTERVAL_NANOS * 3 / 2;
@@ -31,6 +31,7 @@ final class OverloadDetector {
     private double meanDelayNanos;
     private double standingNanos;
     private long congestionNanos;
+    private long saturatedNanos;
     private boolean isOverloaded;
 
     boolean isOverloaded() {
@@ -46,30 +47,34 @@ final class OverloadDetector {
      * Handles the interval of elapsedNanos that has just ended.
      *
      * @param delayNanos the response time of its completed updates beyond the base latency, with their wait for the window
-     * @param backlogNanos the delay that the present queues add, which shows in delayNanos only later
+     * @param backlogNanos the delay that the present queues add, which shows in delayNanos only later; 0 rules an overload out
      */
     void handleSample(long delayNanos, long backlogNanos, boolean isSaturated, long elapsedNanos) {
         long increaseNanos = isOverloaded ? RECOVERY_NANOS : 2 * elapsedNanos;
         congestionNanos =
                 Math.clamp(congestionNanos + (isSaturated ? increaseNanos : -elapsedNanos), 0, RECOVERY_NANOS);
+        saturatedNanos = isCongested() ? saturatedNanos + (isSaturated ? elapsedNanos : 0) : 0;
         if (isOverloaded) {
             isOverloaded = isCongested();
             standingNanos = 0;
         } else {
             double weightedNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS)
-                    * Math.clamp(Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3), MIN_SEVERITY, 1);
+                    * Math.min(1, Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3));
             // Noise makes up to half of the samples fall, so those count less.
             boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
             standingNanos = backlogNanos > (isCongested() ? TARGET_DELAY_NANOS : 2 * SEVERE_DELAY_NANOS)
                     ? Math.max(0, standingNanos + (isFalling ? -weightedNanos / 4 : weightedNanos))
                     : 0;
-            isOverloaded = isSaturated && standingNanos >= MIN_STANDING_NANOS;
+            isOverloaded = isSaturated
+                    && backlogNanos > 0
+                    && (standingNanos >= MIN_STANDING_NANOS || saturatedNanos >= MAX_SATURATED_NANOS);
         }
         meanDelayNanos += (delayNanos - meanDelayNanos) * elapsedNanos / (TREND_PERIOD_NANOS + elapsedNanos);
     }
 
     void endOverload() {
         isOverloaded = false;
+        saturatedNanos = 0;
         standingNanos = 0;
     }
 
