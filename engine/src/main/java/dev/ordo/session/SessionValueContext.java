@@ -92,7 +92,7 @@ final class SessionValueContext implements ValueContext {
 
     /** Returns {@code type} with the enum labels that were added after a statement was prepared with it. */
     SqlType refreshLabels(SqlType type) {
-        SqlType scalarType = type.isArray() ? type.elementType() : type;
+        SqlType scalarType = type.scalarType();
         SqlType latest =
                 scalarType.kind() == TypeKind.ENUM ? context.engine.getCatalog().findType(scalarType.oid()) : null;
         if (latest != null && latest.labels().size() >= scalarType.labels().size()) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL functions that depend on the session or the site. They run on a worker, and are never replayed. */
 final class SiteFunctions {
-    private static final String VOID = "";
+    static final String VOID = "";
     private static final long SLEEP_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long MIN_REQUEST_RETENTION_SECONDS = 10;

@@ -54,7 +54,7 @@ final class SlotAdministration {
         }
         functions.add("pg_drop_replication_slot", List.of(Types.NAME), Types.VOID, (arguments, connection) -> {
             openSlots(connection).dropSlot((String) arguments[0], false);
-            return "";
+            return SiteFunctions.VOID;
         });
         functions.add(
                 "pg_replication_slot_advance",
@@ -103,7 +103,7 @@ final class SlotAdministration {
                     "bytes=%d is below minBytes=%d".formatted(byteCount, MIN_RETENTION_BYTES));
         }
         openSlots(connection).applyMessage(new Message.SetStreamRetention(byteCount));
-        return "";
+        return SiteFunctions.VOID;
     }
 
     static List<@Nullable Object[]> readRows(SiteServices site) {

@@ -38,16 +38,16 @@ class RequestIdTest extends ServerFixture {
     @Test
     void resolutionCoversTheRolesThatTheCallerCanActAs() throws IOException {
         client.queryRows(
-                "CREATE USER shop PASSWORD 'p'; CREATE USER stranger PASSWORD 'p'; GRANT ALL ON seats TO shop");
+                "CREATE USER shop PASSWORD 'p'; CREATE USER other_user PASSWORD 'p'; GRANT ALL ON seats TO shop");
         try (WireClient shop = server.openSocket();
-                WireClient stranger = server.openSocket()) {
+                WireClient otherUser = server.openSocket()) {
             shop.logIn("shop", "p", Map.of());
-            stranger.logIn("stranger", "p", Map.of());
+            otherUser.logIn("other_user", "p", Map.of());
             shop.queryRows("SET ordo.request_id = 'by-shop'; " + SELL);
             otherClient.queryRows("SET ROLE shop; SET ordo.request_id = 'as-shop'; " + SELL);
 
             String resolve = "SELECT ordo_resolve_request('by-shop'), ordo_resolve_request('as-shop')";
-            assertThat(stranger.queryRows(resolve)).containsExactly("aborted|aborted");
+            assertThat(otherUser.queryRows(resolve)).containsExactly("aborted|aborted");
             for (WireClient caller : List.of(client, otherClient, shop)) {
                 assertThat(caller.queryRows(resolve)).containsExactly("committed|committed");
             }

@@ -37,7 +37,8 @@ final class MembershipAdministration {
         if (current.findSite(siteId)
                 .filter(site -> !site.descriptor().equals(descriptor))
                 .isPresent()) {
-            throw createInvalidArgument("site %d already exists; choose another id, or replace it".formatted(siteId));
+            throw SqlException.invalidParameter(
+                    "site %d already exists; choose another id, or replace it".formatted(siteId));
         }
         putSite(current, siteId, descriptor);
         return "site %d is in the configuration; it votes once it has started and caught up".formatted(siteId);
@@ -59,7 +60,8 @@ final class MembershipAdministration {
         BroadcastStatus status = host.getBroadcastStatus();
         checkExists(current, siteId);
         if (siteId == status.siteId()) {
-            throw createInvalidArgument("site %d cannot remove itself; connect to another site".formatted(siteId));
+            throw SqlException.invalidParameter(
+                    "site %d cannot remove itself; connect to another site".formatted(siteId));
         }
         List<Integer> voterIds = current.sites().stream()
                 .filter(site -> site.isVoter() && site.id() != siteId)
@@ -172,13 +174,13 @@ final class MembershipAdministration {
                 if (site.id() != siteId
                         && (other.name().equals(address.name())
                                 || (other.host().equals(address.host()) && !sharedPorts.isEmpty()))) {
-                    throw createInvalidArgument(
+                    throw SqlException.invalidParameter(
                             "site %d already uses that name or a port: %s".formatted(site.id(), site.descriptor()));
                 }
             }
             return address;
         } catch (ConfigurationException e) {
-            throw createInvalidArgument(String.valueOf(e.getMessage()));
+            throw SqlException.invalidParameter(String.valueOf(e.getMessage()));
         }
     }
 
@@ -193,12 +195,8 @@ final class MembershipAdministration {
 
     private static void checkExists(Configuration configuration, int siteId) {
         if (configuration.findSite(siteId).isEmpty()) {
-            throw createInvalidArgument("site %d is not in the configuration".formatted(siteId));
+            throw SqlException.invalidParameter("site %d is not in the configuration".formatted(siteId));
         }
-    }
-
-    private static SqlException createInvalidArgument(String message) {
-        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
     }
 
     private static SqlException createWrongState(String message) {

@@ -2,9 +2,8 @@ package dev.ordo.coordinator.contention;
 
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.coordinator.Scheduler;
-import dev.ordo.sql.codec.ByteReader;
-import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.statemachine.Hashes;
+import dev.ordo.statemachine.TableWatches;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -46,7 +45,8 @@ final class ClaimShares {
 
     /** Notes that two sites have claimed key, or that a transaction failed certification there. */
     void handleConflict(byte[] key) {
-        Contenders contenders = contendersByTable.isEmpty() ? null : contendersByTable.get(getTableId(key));
+        Contenders contenders =
+                contendersByTable.isEmpty() ? null : contendersByTable.get(TableWatches.getStorageId(key));
         if (contenders != null) {
             contenders.hasCollided = true;
         }
@@ -70,7 +70,8 @@ final class ClaimShares {
     }
 
     void recordContender(byte[] key, int originSiteId) {
-        Contenders contenders = contendersByTable.computeIfAbsent(getTableId(key), _ -> new Contenders());
+        Contenders contenders =
+                contendersByTable.computeIfAbsent(TableWatches.getStorageId(key), _ -> new Contenders());
         synchronized (contenders) {
             contenders.lastClaimNanosBySite.set(originSiteId, scheduler.getNanoTime());
             long sites = contenders.otherSites | 1L << originSiteId;
@@ -80,7 +81,7 @@ final class ClaimShares {
 
     /** Uses rendezvous hashing, so that a contender that comes or goes moves only its own share. */
     boolean isInOwnShare(byte[] key) {
-        Contenders contenders = contendersByTable.get(getTableId(key));
+        Contenders contenders = contendersByTable.get(TableWatches.getStorageId(key));
         if (contenders == null || !contenders.hasCollided) {
             return true;
         }
@@ -97,9 +98,5 @@ final class ClaimShares {
             }
         }
         return true;
-    }
-
-    private static int getTableId(byte[] key) {
-        return TableLayout.readStorageId(new ByteReader(key));
     }
 }

@@ -67,13 +67,14 @@ public record CopyOptions(
         byte quote = getCharacter(options, "quote", '"');
         String nullMarker = getString(options, "null", isCsv ? "" : "\\N");
         if (!isCsv && "\\.abcdefghijklmnopqrstuvwxyz0123456789".indexOf(delimiter) >= 0) {
-            throw createInvalidValueError("COPY delimiter cannot be \"%c\"".formatted((char) delimiter));
+            throw SqlException.invalidParameter("COPY delimiter cannot be \"%c\"".formatted((char) delimiter));
         }
         if (isCsv && delimiter == quote) {
-            throw createInvalidValueError("COPY delimiter and quote must be different");
+            throw SqlException.invalidParameter("COPY delimiter and quote must be different");
         }
         if (nullMarker.chars().anyMatch(c -> c == delimiter || c == '\r' || c == '\n' || (isCsv && c == quote))) {
-            throw createInvalidValueError("COPY NULL string cannot contain the delimiter, the quote or a line break");
+            throw SqlException.invalidParameter(
+                    "COPY NULL string cannot contain the delimiter, the quote or a line break");
         }
         Charset charset = parseCharset(getString(options, "encoding", "utf8"));
         return new CopyOptions(
@@ -120,7 +121,7 @@ public record CopyOptions(
             case "text" -> Format.TEXT;
             case "csv" -> Format.CSV;
             case "binary" -> Format.BINARY;
-            default -> throw createInvalidValueError("COPY format \"%s\" not recognized".formatted(value));
+            default -> throw SqlException.invalidParameter("COPY format \"%s\" not recognized".formatted(value));
         };
     }
 
@@ -167,7 +168,7 @@ public record CopyOptions(
                     SqlState.FEATURE_NOT_SUPPORTED, "COPY %s must be a single one-byte character".formatted(name));
         }
         if (value.equals("\r") || value.equals("\n")) {
-            throw createInvalidValueError("COPY %s cannot be newline or carriage return".formatted(name));
+            throw SqlException.invalidParameter("COPY %s cannot be newline or carriage return".formatted(name));
         }
         return (byte) value.charAt(0);
     }
@@ -185,9 +186,5 @@ public record CopyOptions(
             flags[index] = true;
         }
         return flags;
-    }
-
-    private static SqlException createInvalidValueError(String message) {
-        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
     }
 }

@@ -79,7 +79,7 @@ public final class RelationEncoder {
             relation.writeBoolean(identityFlags[index]).writeUtf8(column.name()).writeByte(0);
             relation.writeInt(type.oid()).writeInt(type.modifier());
             for (PublishedTable.QualifiedEnum candidate : published.enums()) {
-                if (candidate.definition().oid() == (type.isArray() ? type.elementType() : type).oid()) {
+                if (candidate.definition().oid() == type.scalarType().oid()) {
                     messages.add(beginDefinition('Y', type.oid(), candidate.schemaName(), type.name()));
                 }
             }

@@ -2,7 +2,6 @@ package dev.ordo.session.replication;
 
 import dev.ordo.session.replication.ReplicationCommand.SnapshotAction;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
@@ -69,7 +68,9 @@ public final class ReplicationParser {
                     case "export" -> SnapshotAction.EXPORT;
                     case "use" -> SnapshotAction.USE;
                     case "nothing" -> SnapshotAction.NOTHING;
-                    default -> throw createOptionError("snapshot='%s' is not export, use or nothing".formatted(action));
+                    default ->
+                        throw SqlException.invalidParameter(
+                                "snapshot='%s' is not export, use or nothing".formatted(action));
                 });
     }
 
@@ -82,11 +83,11 @@ public final class ReplicationParser {
         Map<String, String> options = parseOptions(
                 Set.of("proto_version", "publication_names", "binary", "messages", "streaming", "origin", "two_phase"));
         if (!options.getOrDefault("proto_version", "").matches("[1-3]")) {
-            throw createOptionError("the option proto_version must be 1, 2 or 3");
+            throw SqlException.invalidParameter("the option proto_version must be 1, 2 or 3");
         }
         String names = options.getOrDefault("publication_names", "");
         if (names.isBlank()) {
-            throw createOptionError("the option publication_names is missing");
+            throw SqlException.invalidParameter("the option publication_names is missing");
         }
         TokenStream nameTokens = new TokenStream(names);
         List<String> publicationNames = nameTokens.parseList(nameTokens::expectLabel);
@@ -101,7 +102,7 @@ public final class ReplicationParser {
                 String name = tokens.expectLabel();
                 String value = tokens.isAtAny(",", ")") ? "on" : tokens.next().text();
                 if (!knownNames.contains(name) || options.put(name, value) != null) {
-                    throw createOptionError("the option %s is unknown or repeated".formatted(name));
+                    throw SqlException.invalidParameter("the option %s is unknown or repeated".formatted(name));
                 }
             } while (tokens.accept(","));
             tokens.expect(")");
@@ -126,9 +127,5 @@ public final class ReplicationParser {
         if (tokens.peek().kind() != Token.Kind.END) {
             throw tokens.createSyntaxError();
         }
-    }
-
-    private static SqlException createOptionError(String message) {
-        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
     }
 }

@@ -3,7 +3,6 @@ package dev.ordo.session.settings;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -51,13 +50,14 @@ final class SettingParsers {
         return switch (value.toLowerCase(Locale.ROOT)) {
             case "on", "true", "t", "yes", "y", "1" -> "on";
             case "off", "false", "f", "no", "n", "0" -> "off";
-            default -> throw createError("The value must be on or off.");
+            default -> throw SqlException.invalidParameter("The value must be on or off.");
         };
     }
 
     static String parseIdentifier(String value) {
         if (value.length() > MAX_IDENTIFIER_LENGTH) {
-            throw createError("The value must have at most %d characters.".formatted(MAX_IDENTIFIER_LENGTH));
+            throw SqlException.invalidParameter(
+                    "The value must have at most %d characters.".formatted(MAX_IDENTIFIER_LENGTH));
         }
         return value;
     }
@@ -65,7 +65,7 @@ final class SettingParsers {
     static String parseNonNegativeLong(String value) {
         Long number = Longs.tryParse(value.strip());
         if (number == null || number < 0) {
-            throw createError("The value must be a non-negative integer.");
+            throw SqlException.invalidParameter("The value must be a non-negative integer.");
         }
         return number.toString();
     }
@@ -101,7 +101,7 @@ final class SettingParsers {
             }
         }
         if (orders.size() > 1) {
-            throw createError("The value must not have both DMY and MDY.");
+            throw SqlException.invalidParameter("The value must not have both DMY and MDY.");
         }
         return orders.stream().findFirst().orElse(DateOrder.UNSPECIFIED).name();
     }
@@ -132,13 +132,15 @@ final class SettingParsers {
                 return millis;
             }
         }
-        throw createError("The value must be a duration of 0 to 2147483647 ms; the units are ms, s, min, h and d.");
+        throw SqlException.invalidParameter(
+                "The value must be a duration of 0 to 2147483647 ms; the units are ms, s, min, h and d.");
     }
 
     /** Returns the schema names of a {@code search_path} value. */
     static List<String> splitSearchPath(String value) {
         if (value.length() > MAX_SEARCH_PATH_LENGTH) {
-            throw createError("search_path must have at most %d characters".formatted(MAX_SEARCH_PATH_LENGTH));
+            throw SqlException.invalidParameter(
+                    "search_path must have at most %d characters".formatted(MAX_SEARCH_PATH_LENGTH));
         }
         List<String> names = new ArrayList<>();
         Matcher item = SCHEMA_NAME.matcher(value);
@@ -152,7 +154,8 @@ final class SettingParsers {
             end = item.end();
         }
         if (!value.substring(end).isBlank()) {
-            throw createError("invalid list syntax in parameter \"search_path\": \"%s\"".formatted(value));
+            throw SqlException.invalidParameter(
+                    "invalid list syntax in parameter \"search_path\": \"%s\"".formatted(value));
         }
         return List.copyOf(names);
     }
@@ -160,12 +163,8 @@ final class SettingParsers {
     private static String choose(String value, List<String> choices) {
         String choice = value.toLowerCase(Locale.ROOT);
         if (!choices.contains(choice)) {
-            throw createError("Available values: %s.".formatted(String.join(", ", choices)));
+            throw SqlException.invalidParameter("Available values: %s.".formatted(String.join(", ", choices)));
         }
         return choice;
-    }
-
-    private static SqlException createError(String message) {
-        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
     }
 }

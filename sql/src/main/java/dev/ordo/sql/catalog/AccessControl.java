@@ -63,6 +63,13 @@ public final class AccessControl {
         return canActAs(schema.ownerOid()) || isGranted(schema.grants(), privilege);
     }
 
+    /** Throws 42501 unless {@link #canCreateSchemas}. */
+    public void checkDatabaseCreatePrivilege() {
+        if (!canCreateSchemas()) {
+            throw createError("permission denied for database " + Catalog.DATABASE_NAME);
+        }
+    }
+
     /** Returns whether the role has the CREATE privilege on the database. */
     public boolean canCreateSchemas() {
         return role.isSuperuser()

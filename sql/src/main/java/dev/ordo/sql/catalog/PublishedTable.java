@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,7 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
                         table.indexes().stream()
                                 .flatMap(index -> index.keys().stream())
                                 .map(Index.Key::type))
-                .map(type -> type.isArray() ? type.elementType() : type)
+                .map(SqlType::scalarType)
                 .filter(type -> type.kind() == TypeKind.ENUM)
                 .map(type -> catalog.getObject(type.oid(), EnumDefinition.class))
                 .distinct()

@@ -66,7 +66,7 @@ final class ColumnCommands {
                 throw new SqlException(
                         SqlState.DUPLICATE_COLUMN, "column \"" + column.name() + "\" specified more than once");
             }
-            SqlType type = column.type().isArray() ? column.type().elementType() : column.type();
+            SqlType type = column.type().scalarType();
             if (type.kind() == TypeKind.PSEUDO || type.kind() == TypeKind.RECORD || type.isUnknown()) {
                 throw new SqlException(
                         SqlState.INVALID_TABLE_DEFINITION,
@@ -187,8 +187,7 @@ final class ColumnCommands {
                 source == null ? null : context.bind(newTable, source, ExpressionKind.CHECK, column.type());
         int columnCount = newTable.columns().size();
         // A missing value is stored as text, and that of an object identifier is a name that only a session resolves.
-        boolean isObjectId =
-                (column.type().isArray() ? column.type().elementType() : column.type()).kind() == TypeKind.OBJECT_ID;
+        boolean isObjectId = column.type().scalarType().kind() == TypeKind.OBJECT_ID;
         if (expression != null && (expression.isVolatile() || column.generation() != null || isObjectId)) {
             new TableStorage(context).rewrite(table, newTable, row -> {
                 @Nullable Object[] newRow = Arrays.copyOf(row, columnCount);

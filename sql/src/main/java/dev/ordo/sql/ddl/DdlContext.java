@@ -162,6 +162,13 @@ final class DdlContext {
         }
     }
 
+    /** Throws 0A000 while the cluster version is below minVersion. */
+    void checkFeatureSupported(int minVersion, String feature) {
+        if (execution.getClusterVersion() < minVersion) {
+            throw SqlException.unsupported(feature + " below cluster version " + minVersion);
+        }
+    }
+
     void sendNotice(String message) {
         execution.sendNotice("NOTICE", new SqlException(SqlState.SUCCESSFUL_COMPLETION, message));
     }
@@ -199,7 +206,7 @@ final class DdlContext {
             SqlType type = dateTimeLiterals.get(token.start());
             if (type != null) {
                 Object value = TextFormat.parse(type, token.text(), execution);
-                boolean isInterval = (type.isArray() ? type.elementType() : type).kind() == TypeKind.INTERVAL;
+                boolean isInterval = type.scalarType().kind() == TypeKind.INTERVAL;
                 textEditor.replaceToken(
                         token,
                         Identifiers.quoteLiteral(

@@ -4,7 +4,6 @@ import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
@@ -24,11 +23,8 @@ final class PublicationCommands {
     }
 
     void createPublication(DdlStatement.CreatePublication statement) {
-        checkClusterVersion("a publication");
-        if (!context.access.canCreateSchemas()) {
-            throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database " + Catalog.DATABASE_NAME);
-        }
+        context.checkFeatureSupported(Publication.MIN_CLUSTER_VERSION, "a publication");
+        context.access.checkDatabaseCreatePrivilege();
         if (statement.hasAllTables()) {
             context.access.checkSuperuser("create a publication FOR ALL TABLES");
         }
@@ -93,14 +89,8 @@ final class PublicationCommands {
     }
 
     void setIdentity(Table table, boolean isFull) {
-        checkClusterVersion("REPLICA IDENTITY");
+        context.checkFeatureSupported(Publication.MIN_CLUSTER_VERSION, "REPLICA IDENTITY");
         context.editor.put(table.withFullIdentity(isFull));
-    }
-
-    private void checkClusterVersion(String feature) {
-        if (context.execution.getClusterVersion() < Publication.MIN_CLUSTER_VERSION) {
-            throw SqlException.unsupported(feature + " below cluster version " + Publication.MIN_CLUSTER_VERSION);
-        }
     }
 
     void checkOwner(Publication publication) {

@@ -91,7 +91,7 @@ final class RoleCommands {
             }
         });
         if (name != null && statement.value() != null) {
-            checkClusterVersion("ALTER ROLE ... SET");
+            context.checkFeatureSupported(SESSION_OPTIONS_CLUSTER_VERSION, "ALTER ROLE ... SET");
             checkSetting(name, statement.value());
             settings.put(name, statement.value());
         }
@@ -106,19 +106,13 @@ final class RoleCommands {
         context.execution.callSiteFunction(SiteObjects.CHECK_ROLE_SETTING, new Object[] {name, value});
     }
 
-    private void checkClusterVersion(String feature) {
-        if (context.execution.getClusterVersion() < SESSION_OPTIONS_CLUSTER_VERSION) {
-            throw SqlException.unsupported(feature + " below cluster version " + SESSION_OPTIONS_CLUSTER_VERSION);
-        }
-    }
-
     private void putWithOptions(Role role, DdlStatement.RoleOptions options) {
         int connectionLimit = Objects.requireNonNullElse(options.connectionLimit(), role.getMaxSessionCount());
         if (connectionLimit >= 0) {
-            checkClusterVersion("CONNECTION LIMIT");
+            context.checkFeatureSupported(SESSION_OPTIONS_CLUSTER_VERSION, "CONNECTION LIMIT");
         }
         if (Boolean.TRUE.equals(options.canReplicate())) {
-            checkClusterVersion("REPLICATION");
+            context.checkFeatureSupported(SESSION_OPTIONS_CLUSTER_VERSION, "REPLICATION");
         }
         context.editor.put(new Role(
                 role.oid(),

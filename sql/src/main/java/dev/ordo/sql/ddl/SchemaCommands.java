@@ -1,7 +1,6 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.ast.DdlStatement;
-import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
@@ -26,10 +25,7 @@ final class SchemaCommands {
 
     /** Returns whether the role can give a schema the name {@code name}; see {@link DdlContext#skipOrThrow}. */
     boolean checkSchemaName(String name, boolean ifNotExists) {
-        if (!context.access.canCreateSchemas()) {
-            throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database " + Catalog.DATABASE_NAME);
-        }
+        context.access.checkDatabaseCreatePrivilege();
         if (name.startsWith("pg_")) {
             throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")
                     .withDetail("The prefix \"pg_\" is reserved for system schemas.");

@@ -64,7 +64,7 @@ public final class NewMembers {
         Table selected = reduceTable(before, after);
         DdlServices services = new DdlServices(engine, execution);
         boolean isSupported = selected.columns().stream()
-                        .map(column -> column.type().isArray() ? column.type().elementType() : column.type())
+                        .map(column -> column.type().scalarType())
                         .allMatch(type ->
                                 Objects.equals(oldCatalog.findObject(type.oid()), newCatalog.findObject(type.oid())))
                 && selected.indexes().stream().noneMatch(Index::isDeferrable)

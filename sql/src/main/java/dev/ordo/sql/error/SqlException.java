@@ -36,6 +36,11 @@ public class SqlException extends RuntimeException {
         return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
     }
 
+    /** Creates a 22023 error. */
+    public static SqlException invalidParameter(String message) {
+        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+
     public SqlState state() {
         return state;
     }

@@ -146,7 +146,7 @@ public final class TableLayout {
                 valueColumns.isEmpty() ? null : new RowCodec(valueColumns),
                 valueColumns.stream()
                         .map(RowCodec.Column::type)
-                        .anyMatch(type -> (type.isArray() ? type.elementType() : type).isSameAs(Types.JSONB)));
+                        .anyMatch(type -> type.scalarType().isSameAs(Types.JSONB)));
     }
 
     /** As {@link #createDecoder}, for the columns that keys hold exactly. They start at offset. */

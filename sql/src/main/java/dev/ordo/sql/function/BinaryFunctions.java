@@ -100,7 +100,7 @@ final class BinaryFunctions {
                 Base64.getMimeEncoder(76, new byte[] {'\n'}).encodeToString(bytes)
                         + (bytes.length > 0 && bytes.length % 57 == 0 ? "\n" : "");
             case "escape" -> Byteas.formatEscaped(bytes);
-            default -> throw Definitions.createInvalidParameter("unrecognized encoding: \"" + format + "\"");
+            default -> throw SqlException.invalidParameter("unrecognized encoding: \"" + format + "\"");
         };
         Values.checkLength(text.length());
         return text;
@@ -116,7 +116,7 @@ final class BinaryFunctions {
                     yield Base64.getDecoder().decode(digits);
                 }
                 case "escape" -> Byteas.parseEscaped(text);
-                default -> throw Definitions.createInvalidParameter("unrecognized encoding: \"" + format + "\"");
+                default -> throw SqlException.invalidParameter("unrecognized encoding: \"" + format + "\"");
             };
         } catch (IllegalArgumentException e) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence", e);

@@ -54,7 +54,7 @@ final class CalendarFunctions {
     private static TimeField parseField(Call call) {
         TimeField field = TimeField.find(call.getText(0));
         if (field == null) {
-            throw Definitions.createInvalidParameter("unit \"" + call.getText(0) + "\" not recognized for type "
+            throw SqlException.invalidParameter("unit \"" + call.getText(0) + "\" not recognized for type "
                     + call.types().get(1));
         }
         if (field == TimeField.JULIAN) {

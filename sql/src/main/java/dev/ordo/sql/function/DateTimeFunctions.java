@@ -223,8 +223,7 @@ final class DateTimeFunctions {
 
     private static SqlTimeZone toZone(Interval offset) {
         if (offset.months() != 0 || offset.days() != 0 || offset.micros() / MICROS_PER_DAY / 7 != 0) {
-            throw Definitions.createInvalidParameter(
-                    "interval time zone must be under 168 hours, without months or days");
+            throw SqlException.invalidParameter("interval time zone must be under 168 hours, without months or days");
         }
         return SqlTimeZone.ofOffset((int) (offset.micros() / MICROS_PER_SECOND));
     }

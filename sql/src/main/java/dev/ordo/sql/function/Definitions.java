@@ -191,10 +191,6 @@ final class Definitions {
         return List.copyOf(definitions);
     }
 
-    static SqlException createInvalidParameter(String message) {
-        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
-    }
-
     static SqlException createDivisionByZero() {
         return new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }

@@ -11,6 +11,7 @@ import static dev.ordo.sql.type.Types.TIMESTAMP;
 import static dev.ordo.sql.type.Types.TIMESTAMPTZ;
 
 import com.google.common.collect.AbstractIterator;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.EnumLabel;
@@ -92,7 +93,7 @@ final class GenericFunctions {
 
     private static Iterable<Object> generateSeries(Call call, int direction, Successor successor) {
         if (direction == 0) {
-            throw Definitions.createInvalidParameter("step size cannot equal zero");
+            throw SqlException.invalidParameter("step size cannot equal zero");
         }
         Comparator<Object> order = Values.getComparator(call.types().getFirst());
         Object start = call.get(0);

@@ -7,6 +7,7 @@ import static dev.ordo.sql.type.Types.JSONB;
 import static dev.ordo.sql.type.Types.TEXT;
 
 import com.google.common.primitives.Ints;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
@@ -115,7 +116,7 @@ final class JsonAccessors {
     private static List<Map.Entry<String, Object>> listMembers(Call call, String expectedTypeName) {
         Object node = toNode(call.get(0));
         if (!getTypeName(node).equals(expectedTypeName)) {
-            throw Definitions.createInvalidParameter(
+            throw SqlException.invalidParameter(
                     "expected a JSON " + expectedTypeName + ", but found a value of type " + getTypeName(node));
         }
         if (node instanceof RawNode raw) {

@@ -10,6 +10,7 @@ import static dev.ordo.sql.type.Types.RECORD;
 import static dev.ordo.sql.type.Types.TIMESTAMP;
 import static dev.ordo.sql.type.Types.TIMESTAMPTZ;
 
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.DateTimeFormat;
 import dev.ordo.sql.type.Json;
@@ -103,7 +104,7 @@ final class JsonConstructors {
     /** Formats alternating keys and values, whose types repeat {@code types}. */
     private static String formatPairs(List<SqlType> types, List<@Nullable Object> values, ValueContext context) {
         if (values.size() % 2 != 0) {
-            throw Definitions.createInvalidParameter("argument list must have even number of elements");
+            throw SqlException.invalidParameter("argument list must have even number of elements");
         }
         StringBuilder out = new StringBuilder();
         for (int i = 0; i < values.size(); i += 2) {
@@ -111,7 +112,7 @@ final class JsonConstructors {
             if (values.get(i) == null
                     || List.of(TypeKind.ARRAY, TypeKind.RECORD, TypeKind.JSON, TypeKind.JSONB)
                             .contains(keyType.kind())) {
-                throw Definitions.createInvalidParameter("an object key must be a scalar that is not null");
+                throw SqlException.invalidParameter("an object key must be a scalar that is not null");
             }
             String key = formatValue(keyType, values.get(i), context);
             out.append(i == 0 ? "" : ", ")

@@ -40,7 +40,7 @@ final class JsonbEditors {
         all.define("-", JSONB, JSONB, textArray).binary(JsonbEditors::removeKeys);
         all.define("-", JSONB, JSONB, INT4).binary((Jsonb value, Long index) -> {
             if (!(value.root() instanceof List)) {
-                throw Definitions.createInvalidParameter(
+                throw SqlException.invalidParameter(
                         "cannot delete from a JSON " + Json.getTypeName(value.root()) + " using an integer index");
             }
             return new Jsonb(
@@ -77,7 +77,7 @@ final class JsonbEditors {
 
     private static Object getContainer(Jsonb value) {
         if (!(value.root() instanceof Map || value.root() instanceof List)) {
-            throw Definitions.createInvalidParameter("cannot change a member of a JSON scalar");
+            throw SqlException.invalidParameter("cannot change a member of a JSON scalar");
         }
         return value.root();
     }
@@ -130,7 +130,7 @@ final class JsonbEditors {
             case REPLACE_OR_CREATE -> object.put(key, newValue);
             case INSERT_BEFORE, INSERT_AFTER -> {
                 if (object.putIfAbsent(key, newValue) != null) {
-                    throw Definitions.createInvalidParameter("cannot replace existing key");
+                    throw SqlException.invalidParameter("cannot replace existing key");
                 }
             }
         }

@@ -147,7 +147,7 @@ public final class Regex {
                 case 'b', 'e', 'p', 'q', 't', 'w', 'x' ->
                     throw SqlException.unsupported("the regular expression option " + options.charAt(i));
                 default ->
-                    throw Definitions.createInvalidParameter(
+                    throw SqlException.invalidParameter(
                             "invalid regular expression option: \"" + options.charAt(i) + "\"");
             };
         }

@@ -5,6 +5,7 @@ import static dev.ordo.sql.type.Types.BPCHAR;
 import static dev.ordo.sql.type.Types.INT4;
 import static dev.ordo.sql.type.Types.TEXT;
 
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.Definitions.Call;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
@@ -65,7 +66,7 @@ final class RegexFunctions {
 
     private static String getLocalOptions(Call call, int index) {
         if (call.getText(index, "").contains("g")) {
-            throw Definitions.createInvalidParameter("the function does not support the \"global\" option");
+            throw SqlException.invalidParameter("the function does not support the \"global\" option");
         }
         return call.getText(index, "");
     }
@@ -73,7 +74,7 @@ final class RegexFunctions {
     private static long getAtLeast(Call call, int index, String parameterName, long minValue, long defaultValue) {
         long value = call.getLong(index, defaultValue);
         if (value < minValue) {
-            throw Definitions.createInvalidParameter("invalid value for parameter \"" + parameterName + "\": " + value);
+            throw SqlException.invalidParameter("invalid value for parameter \"" + parameterName + "\": " + value);
         }
         return value;
     }

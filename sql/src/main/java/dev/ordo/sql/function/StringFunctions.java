@@ -185,7 +185,7 @@ final class StringFunctions {
                 .scalar(call -> join(call.context(), call.getText(2), split(call)));
         all.define("split_part", TEXT, TEXT, TEXT, INT4).scalar(call -> {
             if (call.getLong(2) == 0) {
-                throw Definitions.createInvalidParameter("field position must not be zero");
+                throw SqlException.invalidParameter("field position must not be zero");
             }
             List<String> parts = split(call);
             long index = call.getLong(2) > 0 ? call.getLong(2) - 1 : parts.size() + call.getLong(2);
@@ -347,7 +347,7 @@ final class StringFunctions {
 
     private static String formatArgument(Call call, int index, String conversion) {
         if (index < 1 || index >= call.count()) {
-            throw Definitions.createInvalidParameter("too few arguments for format()");
+            throw SqlException.invalidParameter("too few arguments for format()");
         }
         if (conversion.equals("I") && call.isNull(index)) {
             throw new SqlException(
@@ -358,7 +358,7 @@ final class StringFunctions {
             case "L" -> call.isNull(index) ? "NULL" : quoteLiteral(call.format(index));
             case "I" -> Identifiers.quote(call.format(index));
             default ->
-                throw Definitions.createInvalidParameter("unrecognized format() type specifier \"" + conversion + "\"");
+                throw SqlException.invalidParameter("unrecognized format() type specifier \"" + conversion + "\"");
         };
     }
 }

@@ -112,7 +112,7 @@ public final class SubscriptAssignments {
             return object;
         }
         if (!(node instanceof List)) {
-            throw Definitions.createInvalidParameter("cannot assign the member \"" + step + "\" of a JSON scalar");
+            throw SqlException.invalidParameter("cannot assign the member \"" + step + "\" of a JSON scalar");
         }
         if (position == null) {
             throw new SqlException(
@@ -121,7 +121,7 @@ public final class SubscriptAssignments {
         List<Object> array = new ArrayList<>(Json.asArray(node));
         int index = position.intValue() + (position < 0 ? array.size() : 0);
         if (index < 0) {
-            throw Definitions.createInvalidParameter("path element is out of range: " + step);
+            throw SqlException.invalidParameter("path element is out of range: " + step);
         }
         paddingCount += Math.max(0, index - array.size());
         Values.checkArrayLength(paddingCount + 1);

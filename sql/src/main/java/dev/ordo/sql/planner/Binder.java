@@ -266,7 +266,7 @@ final class Binder {
         if (type.isSameAs(Types.TRIGGER)) {
             denyReplayBefore(3, "the type trigger");
         }
-        SqlType baseType = type.isArray() ? type.elementType() : type;
+        SqlType baseType = type.scalarType();
         if (baseType.kind() == TypeKind.ENUM) {
             addDependency(baseType.oid(), 0);
         }

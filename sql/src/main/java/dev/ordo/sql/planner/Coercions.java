@@ -118,13 +118,13 @@ final class Coercions {
 
     /** Returns whether the value of the literal text can depend on DateStyle or IntervalStyle. */
     private static boolean mayDependOnStyles(SqlType type, String text) {
-        return (type.isArray() ? type.elementType() : type).kind() == TypeKind.INTERVAL
+        return type.scalarType().kind() == TypeKind.INTERVAL
                 ? IntervalParser.mayDependOnStyle(text)
                 : isDateTime(type) && DateTimeParser.mayDependOnDateOrder(text);
     }
 
     private static boolean isDateTime(SqlType type) {
-        return (type.isArray() ? type.elementType() : type).category() == 'D';
+        return type.scalarType().category() == 'D';
     }
 
     /** Casts value to rowType, the row type of a relation, or raises 42846. */

@@ -148,7 +148,7 @@ final class ComparisonBinder {
         if (!arrayType.isArray() && !arrayType.isUnknown()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
-        SqlType elementType = arrayType.isArray() ? arrayType.elementType() : arrayType;
+        SqlType elementType = arrayType.scalarType();
         Call comparison =
                 requireBoolean(coercions.createOperator(operator, left, new Scalar.Constant(elementType, null)));
         SqlType comparedType = comparison.getOperand(1).getType();

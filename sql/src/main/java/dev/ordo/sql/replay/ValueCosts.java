@@ -81,8 +81,8 @@ public final class ValueCosts {
         if (!context.isReplay()) {
             return;
         }
-        SqlType sourceElement = source.isArray() ? source.elementType() : source;
-        SqlType targetElement = target.isArray() ? target.elementType() : target;
+        SqlType sourceElement = source.scalarType();
+        SqlType targetElement = target.scalarType();
         long cost = estimateCost(value);
         if (sourceElement.kind() != targetElement.kind()
                 || source.kind() != target.kind()

@@ -92,6 +92,6 @@ final class CatalogEntries {
     }
 
     static int getCollationOid(SqlType type) {
-        return (type.isArray() ? type.elementType() : type).category() == 'S' ? SystemOids.DEFAULT_COLLATION : 0;
+        return type.scalarType().category() == 'S' ? SystemOids.DEFAULT_COLLATION : 0;
     }
 }

@@ -188,8 +188,7 @@ final class InformationSchemaObjects {
     }
 
     static String getTypeSchemaName(Catalog catalog, SqlType type) {
-        return catalog.findObject((type.isArray() ? type.elementType() : type).oid())
-                        instanceof EnumDefinition definition
+        return catalog.findObject(type.scalarType().oid()) instanceof EnumDefinition definition
                 ? CatalogEntries.getSchemaName(catalog, definition)
                 : "pg_catalog";
     }

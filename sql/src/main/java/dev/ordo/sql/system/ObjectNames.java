@@ -165,7 +165,7 @@ public final class ObjectNames {
 
     /** Returns {@code type} as {@code format_type} prints it. */
     String formatType(SqlType type) {
-        SqlType element = type.isArray() ? type.elementType() : type;
+        SqlType element = type.scalarType();
         return catalog.findObject(element.oid()) instanceof EnumDefinition definition
                 ? format(definition) + (type.isArray() ? "[]" : "")
                 : type.toString();

@@ -59,8 +59,8 @@ public final class Casts {
         if (source.isSameAs(target)) {
             return true;
         }
-        SqlType from = source.isArray() ? source.elementType() : source;
-        SqlType to = target.isArray() ? target.elementType() : target;
+        SqlType from = source.scalarType();
+        SqlType to = target.scalarType();
         if (from.kind() == TypeKind.TIMESTAMPTZ
                 || to.kind() == TypeKind.TIMESTAMPTZ
                 || from.kind() == TypeKind.RECORD) {

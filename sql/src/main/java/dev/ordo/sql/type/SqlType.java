@@ -61,7 +61,7 @@ public record SqlType(
         int count = depth > MAX_RECORD_DEPTH ? MAX_FIELD_COUNT + 1 : fields.size();
         for (int i = 0; i < fields.size() && count <= MAX_FIELD_COUNT; i++) {
             SqlType type = fields.get(i).type;
-            count += countFields((type.isArray() ? type.elementType() : type).fields, depth + 1);
+            count += countFields(type.scalarType().fields, depth + 1);
         }
         return count;
     }
@@ -93,6 +93,11 @@ public record SqlType(
     /** Returns the element type of this array type. */
     public SqlType elementType() {
         return requireNonNull(element, name);
+    }
+
+    /** Returns the element type of an array type, and any other type itself. */
+    public SqlType scalarType() {
+        return isArray() ? elementType() : this;
     }
 
     /** Returns the subscript of the first element: 0 for int2vector and oidvector, else 1. */

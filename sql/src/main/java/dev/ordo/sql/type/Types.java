@@ -86,7 +86,7 @@ public final class Types {
 
     /** Returns the cluster version from which all sites know type, or 0 if they always do. */
     public static int getMinClusterVersion(SqlType type) {
-        SqlType scalarType = type.isArray() ? type.elementType() : type;
+        SqlType scalarType = type.scalarType();
         return scalarType.isSameAs(PG_LSN) || scalarType.isSameAs(XID8) ? 3 : 0;
     }
 
