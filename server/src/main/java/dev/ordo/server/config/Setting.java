@@ -79,7 +79,7 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     public static final Setting<Optional<Long>> MEMORY_BLOCK_CACHE = define(
             "memory.block_cache",
             AUTOMATIC,
-            "The cache of uncompressed rows; auto is 20% of memory.budget.",
+            "The most for caches and memtables; auto is 20% of memory.budget.",
             allowAutomatic(text -> parseSize(text, 8L << 20)));
     public static final Setting<Optional<Integer>> CPU_COUNT = define(
             "cpu.count",
@@ -201,8 +201,8 @@ public record Setting<T>(String key, String defaultText, String description, Fun
                 return count << shift;
             }
         }
-        throw new IllegalArgumentException(
-                "a size of at least %dMB, such as 512MB or 4GB".formatted(minimumBytes >> 20));
+        String minimum = minimumBytes < 1 << 20 ? (minimumBytes >> 10) + "KB" : (minimumBytes >> 20) + "MB";
+        throw new IllegalArgumentException("a size of at least %s, such as 512MB or 4GB".formatted(minimum));
     }
 
     private static Duration parseDuration(String text, Duration minimum) {

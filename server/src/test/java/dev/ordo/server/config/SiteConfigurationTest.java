@@ -44,6 +44,7 @@ class SiteConfigurationTest {
             memory.haep = 1GB | unknown key 'memory.haep'
             memory.heap = 12 | wrong value '12' for 'memory.heap': expected a size
             memory.heap = 999999999TB | for 'memory.heap'
+            engine.initial_window = 100 | expected a size of at least 1KB,
             cpu.count = 0 | for 'cpu.count': expected an integer between 1 and
             engine.early_abort = yes | expected true or false
             broadcast.failure_timeout = 400 | for 'broadcast.failure_timeout': expected a duration
