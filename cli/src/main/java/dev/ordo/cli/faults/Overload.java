@@ -29,9 +29,16 @@ final class Overload {
     /** Over twice the least number of updates in flight that a throttled site admits. */
     private static final int CLIENTS_PER_SITE = 160;
 
-    /** All clients update one row, so each site replays each update. The parameters set its size and its cost. */
-    private static final String UPDATE_SQL =
-            "UPDATE overload SET total = length(?::bytea) + total + (SELECT count(md5(n::text)) FROM generate_series(1, ?) n) WHERE id = 1";
+    /**
+     * All clients update one row, so each site replays each update. The parameters set its size and its cost. Only replay
+     * sees an update that is younger than a commit latency, and bears that cost. If the first execution bore it too,
+     * clients on a machine with few cores would queue for workers, and never saturate the apply thread.
+     */
+    private static final String UPDATE_SQL = """
+            UPDATE overload SET updated_at = greatest(updated_at, now()), total = length(?::bytea) + total
+                + CASE WHEN updated_at > now() - interval '30 milliseconds'
+                    THEN (SELECT count(md5(n::text)) FROM generate_series(1, ?) n) ELSE 0 END
+            WHERE id = 1""";
 
     /** One update from each site generates this many rows together. */
     private static final int GENERATED_ROW_COUNT = 6000;
@@ -81,8 +88,8 @@ final class Overload {
     private void createTable() throws IOException, SQLException {
         try (var connection = faults.cluster.getEndpoint(List.of(1)).connect("overload");
                 var statement = connection.createStatement()) {
-            statement.execute("CREATE TABLE IF NOT EXISTS overload (id int PRIMARY KEY, total bigint)");
-            statement.execute("INSERT INTO overload VALUES (1, 0) ON CONFLICT DO NOTHING");
+            statement.execute("CREATE TABLE IF NOT EXISTS overload (id int PRIMARY KEY, total bigint, updated_at timestamptz)");
+            statement.execute("INSERT INTO overload VALUES (1, 0, now()) ON CONFLICT DO NOTHING");
         }
     }
 
