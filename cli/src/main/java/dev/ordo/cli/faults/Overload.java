@@ -88,7 +88,8 @@ final class Overload {
     private void createTable() throws IOException, SQLException {
         try (var connection = faults.cluster.getEndpoint(List.of(1)).connect("overload");
                 var statement = connection.createStatement()) {
-            statement.execute("CREATE TABLE IF NOT EXISTS overload (id int PRIMARY KEY, total bigint, updated_at timestamptz)");
+            statement.execute(
+                    "CREATE TABLE IF NOT EXISTS overload (id int PRIMARY KEY, total bigint, updated_at timestamptz)");
             statement.execute("INSERT INTO overload VALUES (1, 0, now()) ON CONFLICT DO NOTHING");
         }
     }

@@ -60,10 +60,9 @@ final class OverloadDetector {
         } else {
             double weightedNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS)
                     * Math.min(1, Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3));
-            // Noise makes up to half of the samples fall, so those count less.
             boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
             standingNanos = backlogNanos > (isCongested() ? TARGET_DELAY_NANOS : 2 * SEVERE_DELAY_NANOS)
-                    ? Math.max(0, standingNanos + (isFalling ? -weightedNanos / 4 : weightedNanos))
+                    ? standingNanos + (isFalling ? 0 : weightedNanos)
                     : 0;
             isOverloaded = isSaturated
                     && backlogNanos > 0
