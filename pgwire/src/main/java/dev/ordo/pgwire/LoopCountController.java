@@ -13,13 +13,13 @@ final class LoopCountController {
     private static final long AVERAGING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A loop is removed if the others then stay below this utilization. */
-    private static final double LOW_UTILIZATION = 0.5;
+    private static final double LOW_UTILIZATION = 0.25;
 
     /** A loop is added above this mean utilization. */
-    private static final double HIGH_UTILIZATION = 0.6;
+    private static final double HIGH_UTILIZATION = 0.3;
 
     /** One report above this utilization doubles the count. */
-    private static final double SATURATED_UTILIZATION = 0.95;
+    private static final double SATURATED_UTILIZATION = 0.75;
 
     private final int maxLoopCount;
     private volatile int loopCount;

@@ -20,7 +20,7 @@ class LoopCountControllerTest {
 
     @Test
     void countFollowsTheLoadWithHysteresis() {
-        assertThat(runSeconds(0.9, 0.9, 0.9, 1.1, 1.4, 1.1, 0.9, 2.4)).containsExactly(3, 2, 2, 2, 3, 3, 2, 4);
+        assertThat(runSeconds(0.45, 0.45, 0.45, 0.55, 0.7, 0.55, 0.45, 1.2)).containsExactly(3, 2, 2, 2, 3, 3, 2, 4);
     }
 
     @Test
