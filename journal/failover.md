@@ -194,6 +194,9 @@ Pauses of a site that is not eligible, as during its catch-up, no longer count. 
 | A thread with a descriptor table of its own, which holds one extra connection to each peer | Class loading and ZGC use descriptors on any Java thread |
 | A timeout of about 80 ms | Busy machines pause for that long |
 
+A sequencer whose packets were all lost gave 540, 548 and 540 ms, and one that got SIGSTOP 532, 553 and 540 ms, against a target of 550.
+The 22 minutes of these and the other final runs had no view change without a cause. Packet loss was tested only in the simulation.
+
 **A slow follower's death stalled all sites for 0.9 to 1.2 s.** Its payloads had arrived after their seqnos, so the last ones, which only
 the sequencer held, counted as queued and were not requested. They now count so only until their origin has been silent for 100 ms, plus twice the
 queueing allowance. The simulated case fell from 821 ms to under 450.

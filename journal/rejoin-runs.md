@@ -1,6 +1,6 @@
 # Rejoins and restarts on nine machines
 
-The runs behind the figures in [docs/recovery.md](../docs/recovery.md#measurements). All predate 601185d, and so the
+[The last section](#at-the-peak) has the runs behind [docs/recovery.md](../docs/recovery.md#measurements). All others predate 601185d, and so the
 [table reader](table-reader.md) and the [pacing of transfers](state-transfer.md#pacing-by-the-donors-latency).
 
 ## Copying the full data set under load
@@ -74,3 +74,21 @@ most of them at two sites. During the rejoin 1.2% failed, against 0.03% in the 4
 ran at a fixed rate.
 
 The workload's checks did not finish in the time available for this run.
+
+## At the peak
+
+Eight sites on busy hosts had their full share of updates and reads. Site 9 started empty and copied 15 GB from site 8, at a round trip of 40 ms. The
+transfer's code had not changed since the run of 302 s, which had 20.5 GB and faults during the copy. A second donor, and a second checkpoint in
+place of the catch-up, were planned and not needed.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| From start to ready | 96 s | 127 s | 99 s |
+| Mean of each second's update p99 at all eight sites, before and during | Not merged | 138, 144 ms | 140, 144 ms |
+| The same at the donor | About 150, 154 ms | 142, 153 ms | 143, 152 ms |
+| Failed updates; failed reads | 0; 5,993 | 0; 0 | 0; 0 |
+
+- Run 1 copied at 188 MB/s, near `transfer.rate`, and caught up in 11 s. At 90 MB/s the copy alone would take 166 s.
+- Its failed reads were all at site 3, which had no part in the copy. Their time was not kept.
+- In run 2 the load ended 12 s before the site was ready.
+- The donor's read p99 rose from about 2 ms to about 12 ms in run 1, and to 178 ms in its worst second. The pacer watches only commits.

@@ -25,3 +25,22 @@ The figures above leave out the restarted site's own clients. With `--failover -
 
 A moved client was still attached to the stopped site, so its commits waited for that site's lease to expire. The two changes were not
 measured separately. In the second run, reads had a p99 of up to 1.5 s for 5 s, while a site that had just restarted took the clients of the next.
+
+## At 40 GB
+
+Nine machines of 8 cores on busy hosts. Each site got SIGTERM as soon as its predecessor was ready. A client with several hosts
+named its local site and the next two, which are 40 to 106 ms away for the first of them, and used request ids.
+
+| Load | Result |
+| --- | --- |
+| The peak on local connections, and 450 updates/s and 900 reads/s with several hosts; three runs of about 145 s | No request of the latter failed. The worst second of any running site was 294, 340 and 307 ms, each at a handover of the sequencer role. That leaves out a site's first 20 s |
+| The whole peak with several hosts, on 2,063 connections a site | 18% of the updates and most reads failed. A machine cannot carry two sites' clients, and the pools were too small for remote round trips. Restarts took up to 38 s, with the [flooding log repair](cold-start.md#at-40-gb-and-the-peak) |
+| 20,000 updates/s and 20,000 reads/s with several hosts, on 1,850 connections a site; five complete restarts | 32,000 to 61,000 updates of each restarted site's generator missed their 5 s deadline. Restarts took 11 to 23 s |
+| The same with `shutdown.drain_timeout = 60s`; three restarts | No request failed. Restarts took 10 to 15 s |
+
+The default drain closes 370 of those connections a second. A remote connection needs about six round trips, and the generator opens 64 at a
+time. The default stays at 10 s, because supervisors' stop timeouts depend on it.
+
+**The moved clients miss the goal of 300 ms.** Their worst second was 1.7, 1.9 and 1.4 s in the first row. A transaction of four remote round trips takes
+about 300 ms by itself. In addition, the generator reconnects inside the request that finds its connection closed, and returns to a site
+that is still working off its local generator's queue.
