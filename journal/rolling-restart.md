@@ -29,7 +29,7 @@ measured separately. In the second run, reads had a p99 of up to 1.5 s for 5 s, 
 ## At 40 GB
 
 Nine machines of 8 cores on busy hosts. Each site got SIGTERM as soon as its predecessor was ready. A client with several hosts
-named its local site and the next two, which are 40 to 106 ms away for the first of them, and used request ids.
+named its local site and the next two, and used request ids. The round trip to the next site is 40 to 96 ms.
 
 | Load | Result |
 | --- | --- |
