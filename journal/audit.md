@@ -1,6 +1,6 @@
 # Audit of durability, determinism and privileges
 
-The problem: the tests were written by the authors of the code, so they share its assumptions. This audit read the code
+The problem: the tests were written together with the code, so they share its assumptions. This audit read the code
 without running the fault tests, and tried to break each assumption with a small reproduction. Each fix has a test that
 failed before it, unless its row says otherwise.
 
@@ -9,7 +9,7 @@ failed before it, unless its row says otherwise.
 | Area | Read in full | Checked against |
 | --- | --- | --- |
 | Durability | `log`, `server`, `storage`, `recovery` | RocksDB's wiki on atomic flush; its write path, for `PERSISTED_TIER` without a write-ahead log; its pull requests 5468 and 5883, for an upper bound that changes between seeks |
-| Serializability | `statemachine`, `session`, `session.client`, `sql`, `sql.executor`; parts of the planner and of PL/pgSQL | The traps of the design; PostgreSQL's documented behavior |
+| Serializability | `statemachine`, `session`, `session.client`, `sql`, `sql.executor`; parts of the planner and of PL/pgSQL | The known pitfalls of certification; PostgreSQL's documented behavior |
 | Protocol and secrets | `pgwire`, `transport`, `server.status`, `sql.catalog`, `sql.ddl` | pgjdbc's source, for the retry after a changed result type. The other assumptions about the protocol, libpq, Netty and fsync were judged from knowledge of them, not from their sources |
 
 The [second audit](#second-audit) read the parser, the planner and the COPY formats, and those sources. The [third](#third-audit)
@@ -209,3 +209,18 @@ Only the fault of the state transfer is in 0.1.0.
 - `TRUNCATE` and `ALTER TABLE` succeed under the transaction's open cursor, which keeps its rows. PostgreSQL raises 55006.
 - No test finds new syntax that lacks a `denyReplayBefore`. Only a comparison with the previous release does.
 - `ordo_set_replay(false)` does not keep certification from evaluating the conditions of predicate reads and new constraints.
+
+## Design review
+
+The changes since `601185d` were searched for repeated lines and expressions, unreferenced members and non-standard names, and most
+classes added after `04952cf` were read. No unreferenced method or class was found.
+
+| Finding | Outcome |
+| --- | --- |
+| "An array's element type, or the type itself" stood over 20 times | `SqlType.scalarType` |
+| Five factories of error 22023, two checks of `CREATE` on the database, two version checks, two readers of a storage id | One each |
+| A feature below its cluster version gets 55000 (triggers, replicas) or 0A000 (publications, slots, role options) | Left. One SQLSTATE would be better |
+| `Role` and `Table` repeat all components in each `with` method; two cursors and two results repeat their forwarding methods | Left |
+| `Site` and `Replica` wire the engine's threads separately | Left |
+| `OriginContext`, at 610 lines, is the largest file | Left |
+| `DiskSpillSpace` and `SortedRuns` are an external sort of our own | Left: the merge must be stable and charge the statement's budgets |

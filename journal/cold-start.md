@@ -134,7 +134,7 @@ machines differ by 30%, so small steps are within the noise.
 | --- | --- |
 | None, with a usable cache | 15.4, 19.4 |
 | A flush every 8 s instead of 30, and statements wait for the first lease | 9.0, 10.7, 12.0, 14.6 |
-| Rows [compressed singly](compression.md), and a search tree over each file's index | 11.2, 12.0, 12.0 |
+| Rows [compressed singly](value-compression.md), and a search tree over each file's index | 11.2, 12.0, 12.0 |
 | That tree is built from arrays, and libraries load beside the store | 12.3, 14.2 |
 | A working heap of 2.1 GB instead of 4 | 6.8, 8.8, 10.1, 12.6, 14.6 |
 | A log repair requests each range once | 8.3, 10.5, 11.2; on a later build 7.2, 7.3, 8.1 |

@@ -158,7 +158,7 @@ sequencer's links. Hence the condition that the peer is silent.
 
 ## Audit
 
-The module was read against the invariant, the model and the design's traps, with no finding against safety. None of the
+The module was read against the invariant, the model and the known pitfalls of such protocols, with no finding against safety. None of the
 changes above touches a rule of the model: they decide only when a site campaigns, appends or asks. One leak was fixed: a
 removed site could still fetch payloads, and request a handover or a configuration.
 
@@ -171,7 +171,7 @@ At f49a3f4, seeds 1 to 200,000 of the broadcast simulation and of the database s
 `ClientGuaranteesTest.keepsTheBoundWhenALateCommitWaitsForACutOffAttachedSite` expected 40003 within 3 s, with the origin's
 deliveries delayed by 2,500 ms and its submissions by 300 ms. That schedule now commits, and is kept as
 `commitsWhenALateCommitFollowsOnlyExpiredLeasesOfAnAttachedSite`. The old test delays submissions by 2,400 ms instead, with
-the same assertion and bound. The change was reviewed independently of its author, and found as strict.
+the same assertion and bound. A separate review found it as strict.
 
 ## At 40 GB and the peak
 

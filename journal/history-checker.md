@@ -91,7 +91,7 @@ hit the usual sequencer, also while it is still recovering.
 In seed 3, site 1 kept only its link to site 2 for 4.1 s. Site 2 had been killed 9 s before, listened again 1.5 s into the
 partition, and was rejoining until 1.8 s after it. The script had counted site 1 as connected, although
 `sequencer-one-link` excuses such a site. Under the rule that a site with one link is unavailable if its only peer is, the
-same history passes, with the other eight sites unexcused. Someone other than its author reviewed that rule. Site 1 needed
+same history passes, with the other eight sites unexcused. That rule had a separate review. Site 1 needed
 4.6 s from `catching_up` to `active`, 2.7 s of them after the partition had ended; the cause was not examined.
 
 After two hours, the sites' clocks differed from the recorder's by -30 to 256 ms. That shifts the fault windows, but no

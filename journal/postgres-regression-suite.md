@@ -35,7 +35,7 @@ The 71 of that run:
 | A local time that MSK skipped in 2011 | 6 |
 | Documented: non-greedy groups 4, spacing of nested `json` 2, `right` at the lowest integer 1, functions in a cursor 1 | 8 |
 | `pg_typeof` of an untyped literal 2; the tag of `CREATE TABLE AS EXECUTE ... WITH NO DATA` 2 | 4 |
-| Joins and a subquery where, worked out by hand, PostgreSQL 15.18 is wrong | 3 |
+| Joins and a subquery where, by the rules of SQL, PostgreSQL 15.18 is wrong | 3 |
 | `DISABLE TRIGGER ALL` | 1 |
 
 Fixed since, with cases in the comparison scripts but without another run of the suite: MSK, non-greedy groups, nested `json`

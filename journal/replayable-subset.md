@@ -27,7 +27,7 @@ time zone rules ship in the release, and a test pins their hash.
 ## What the generated search found
 
 `ReplayCostSearch` runs 876 loop bodies at 9 combinations of value size and integer. Its first version, with only positive
-integers and one size for all arguments, found little. Most of these came from adding bodies by hand, so more may remain.
+integers and one size for all arguments, found little. Most of these came from adding specific bodies, so more may remain.
 
 | Statement | Before | Fix |
 | --- | --- | --- |
