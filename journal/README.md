@@ -35,6 +35,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Where the time goes at the peak, on 8-core virtual machines](measuring-on-virtual-machines.md)
 - [Making the model check exhaustive](model-check.md)
 - [Needless aborts](needless-aborts.md)
+- [Certifying conditions and constraints by the changed rows](predicate-reads.md)
+- [BenchBase: TPC-C and SEATS](benchbase.md)
 - [Nine sites on one machine](one-machine.md)
 - [Triggers](triggers.md)
 - [Deferrable keys](deferrable-keys.md)

@@ -43,6 +43,4 @@ Single runs on 3 sites, on a shared machine with a load average of 100 on 32 cor
 
 ## Left open
 
-An aggregate over a range that really changes, and CREATE TABLE AS on a live table, still abort. Candidates are not
-filtered at the origin, so a cleanup fails if over 10,000 rows of its range change while it runs. Expiring 4,000 rows
-commits; 5,000 exceed the 10,000 rows of a replay, in which an updated row counts twice.
+Statements beyond the limits of replay and new constraints still aborted. [Predicate reads](predicate-reads.md) came next.

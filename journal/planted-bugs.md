@@ -34,3 +34,14 @@ An attempt to plant the mistake of figure 8 in the Raft paper (ack an older view
 liveness failures, so it proves nothing about the safety checks. That rule is covered by the model check alone.
 
 The model has its own eleven removed rules, as `BUG_` macros, and `ModelCheckTest` expects a violation for each.
+
+## Escrow columns in the history checker
+
+A counter's value does not say which commits it holds. So each checkout also appends to a list, and the checker adds the
+differences in that list's order. Each bug ran once, for 12 s on three real sites. Without a bug, all checks passed, and 70
+checkouts committed after a change of their counter.
+
+| planted bug | violations |
+| --- | --- |
+| Replay stores the written value instead of adding its difference | 24 `ESCROW_SUM`, 37 `ESCROW_BOUND`, 162 `ESCROW_READ` |
+| Replay skips CHECK constraints | 14 `ESCROW_BOUND`, 15 `UNEXPECTED_ERROR` |
