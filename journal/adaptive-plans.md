@@ -61,3 +61,37 @@ tenant shows that price where the first choice was right: PostgreSQL took 2.3 ms
   reached 64 rows. With the threshold at 4 and no budget they found it at once, and after the fix 100 seeds agree with PostgreSQL.
 - Abandoning leaked a cursor, because two operators read their first row while they opened.
 - A trial must not start inside a called function, where it would run with that function's role.
+
+## Trials that continue
+
+A trial started anew each time that the rows had doubled. By calculation, a plan of cost A then took about 6 A in all: 3 for
+the abandoned plan, 1.5 for failed trials, and 2 for the last trial and the real run. Keeping the last trial's rows would save
+only 1 A. Remembering the winner would save nearly all, but sites would then disagree on the order of rows.
+
+So a trial now pauses between two rows of its outermost scan, and continues later. Three smaller changes came with it, and
+were measured only together. Lookups count their rows towards a hash table, not their number. A scan decodes the other columns
+only of matches. A statement that was too long for its event loop starts on a worker the next time; the discarded attempt
+had been 18 to 27% of the samples.
+
+Medians in ms, again on a shared machine. "After" gives two runs, each with its ratio to PostgreSQL in the same run.
+
+| Query | Before | After |
+| --- | ---: | ---: |
+| Large tenant and a status of 1,000 rows | 4.8 (2.4) | 3.8 (1.7), 5.5 (1.4) |
+| A region joined to 1,000 new orders | 32 (3.0) | 13 (1.4), 15 (1.4) |
+| Latest 20 of a region, through a join | 4.2 (2.7) | 1.1 (1.0), 1.8 (0.8) |
+| First 20 of 1,000 unshipped | 7.4 (3.5) | 4.8 (2.4), 7.8 (2.1) |
+| Small tenant and a frequent status | 6.0 (4.2) | 3.7 (1.7), 6.5 (1.8) |
+| `NOT EXISTS` a new order, all customers | 76 (5.0) | 33 (1.6), 36 (1.9) |
+
+74 further queries and some trials by hand found three missing techniques: bounds from a date or timestamp under a cast, bounds from
+`a < x OR (a = x AND id < y)`, which went from 1,597 ms to 0.5, and lookups for `IN (SELECT ... LIMIT n)`.
+
+Four of the 74 still missed the target in the last run, and two more did in earlier ones, at 4.1 times. All take under 11 ms.
+
+| Query | Ratio | Likely cause |
+| --- | --- | --- |
+| Latest 10 of two rare statuses | 5.2; once 8.4 | The first choice is wrong, so it reads three times the rows |
+| Three small tenants and a status | 3.4; once 4.5 | Two indexes are never intersected |
+| A count of 10,000 index entries | 3.3 | The cost of each entry |
+| A count with an unused LEFT JOIN | 3.3 | The join is not removed |

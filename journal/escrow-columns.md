@@ -42,6 +42,20 @@ cores, so the abort counts mean more than the rates and latencies.
 | `client-rmw` | 51 | 76% | unbounded |
 | `client-rmw` with an escrow column | 202 | 0 | 143 ms |
 
+## What an escrow sale does in addition
+
+On nine machines, one run of `client-rmw` had a p99 12% above `peak`'s. Such a sale never waits for a turn.
+
+| In addition | Change |
+| --- | --- |
+| One round trip to its own site, and a second replayed statement | None. The apply thread used 0.06 to 0.14 cores in either workload |
+| Each site searched its commit for pending writes with streams, twice | One loop for claims, writes and turns |
+| Its SELECT counted as a query, which yields to all other work of its event loop | Sessions that mostly update are not deferred |
+| The generator gives the sales a second pool, whose sessions commit under once a second. They reach the update loops only after four commits | None. Warm up for 15 s |
+
+The gain is not measured. In alternating runs on three sites at a load average of 50 to 125, `peak` had a p99 of 93, 427 and
+448 ms, and `client-rmw` of 146, 139 and 544. No sale aborted.
+
 ## Left open
 
 A rollback to a savepoint makes the undone reads unreplayable, so a checkout that undoes an update of the hot row

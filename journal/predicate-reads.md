@@ -29,7 +29,7 @@ the new members. A violation is reported only if the reads still hold, since the
 ## What went wrong
 
 - The first version started the statement and threw when its scan opened. A modifying WITH reads other rows first, so it
-  failed 3 of 3 times. The filter now comes from the plan.
+  failed 3 of 3 times. The filter now comes from the plan, and it committed 2 of 2 times.
 - Replacing a scan's reads changed which tables counted as large, after their watches had been requested. The commit then
   relied on a log that did not exist, and aborted.
 - A deferrable key's index is not unique in the store, so it has to be excluded.
