@@ -57,7 +57,9 @@ random pauses at 75% of it, with answers of about 1 s, must cause no refusal.
 
 ## Results
 
-Two runs of 23 and 22 random faults, 3 to 8 s apart: kills, pauses, partitions of seven shapes, slow disks, loss and clock jumps,
+All cluster runs precede the last two changes: the limit of 8 s, and that a falling sample adds nothing.
+
+Two runs of about 22 random faults each, 3 to 8 s apart: kills, pauses, partitions of seven shapes, slow disks, loss and clock jumps,
 but no power loss. We compared each site's errors with its own outages, and did not run the history checks. No generator got 53000.
 No recorder got an error outside an outage of its site, except two 40003 under a capped disk.
 
