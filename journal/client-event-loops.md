@@ -4,7 +4,7 @@
 
 At 40 GB on nine machines, four event loops took 2.05 cores for 27,500 round trips a second, or 75 µs each. An update waited
 behind reads at each of its three round trips and at its answer. We aimed to halve the CPU between the socket and the storage API.
-**That was missed: it fell by about a tenth.** The fall from 2.05 cores is mostly that of storage. The gain here is in the
+**That was missed: it fell by 8%, which we then gave up for headroom.** The fall from 2.05 cores is that of storage. The gain here is in the
 latency of updates.
 
 Figures are from one virtual machine of 8 cores with one site and its generator, at 2,222 updates/s and 22,222 reads/s. Its host was
@@ -47,12 +47,13 @@ modulo the count. That needs no estimate of each session's load, and at the full
 
 ## All together
 
-"Before" is the same commit without these changes. The generator's updates did not have their priority yet.
+"Before" is the same commit without these changes. The generator's updates did not have their priority yet, and loops
+were still packed up to a utilization of 60%.
 
 | | Before | After |
 | --- | --- | --- |
-| Cached data, side by side: the site's loops, cores | 1.16, 1.15 | 1.08, 1.05 |
-| The same: the generator's loops | 1.04, 1.02 | 1.00, 0.97 |
+| Cached data, side by side: the site's loops, cores | 1.16, 1.15, 1.12 | 1.08, 1.05, 1.03 |
+| The same: the generator's loops | 1.04, 1.02, 1.00 | 1.00, 0.97, 0.98 |
 | 40 GB, alternately, under the old generator: the site's loops | 1.23, 1.58, 1.54 | 1.36, 1.49, 1.52 |
 | 40 GB with TLS, each under its own generator | 1.60, 1.54, 1.81 | 1.37, 1.44, 1.70 |
 | 40 GB at twice the load under pressure: update p50 | 24, 19, 22 | 8.2, 8.6, 6.0 |
@@ -76,6 +77,28 @@ alternating runs of 3 s. Saturated loops cost what they did, and a few clients g
 | One row, prepared, 4 | 24, 32, 26 | 38, 37, 29 |
 | The first second of 64 clients at an idle site | 203, 225, 220 | 205, 180, 208 |
 
+## How busy a loop may be
+
+With that version, replicas at 44,000 reads/s had episodes with a read p99 of 100 to 300 ms, and the slowest of nine sites worse ones.
+We suspected the packing, and lowered the utilization at which a loop is added from 60% to 30%. One machine did not reproduce the
+episodes with either value, so **their cause is unknown** and the change is a precaution. Two runs each:
+
+| Read p99 of each second | 60% | 30% |
+| --- | --- | --- |
+| 44,444 reads/s, the first 3 to 6 s of a new site and generator | Up to 1,300 | Up to 1,300 |
+| Afterwards | 1.2 to 3.2 | 1.6 to 4.1 |
+| The usual load under pressure | 7 to 52 | 6 to 49 |
+
+The final version, side by side on cached data, each under its own generator:
+
+| | Before | Final |
+| --- | --- | --- |
+| The site's loops, cores | 1.13, 1.17, 1.12 | 1.15, 1.18, 1.08 |
+| The generator's loops | 1.01, 1.00, 1.00 | 1.06, 1.07, 1.00 |
+| Update p50 | 4.3, 4.7, 4.2 | 3.7, 3.8, 3.6 |
+| Update p99 | 10.4, 14.9, 8.6 | 6.4, 8.6, 7.1 |
+| Read p99 | 3.9, 5.4, 3.1 | 3.8, 5.6, 3.8 |
+
 ## What did not help
 
 | Attempt | Result |
@@ -88,7 +111,7 @@ alternating runs of 3 s. Saturated loops cost what they did, and a few clients g
 | The parallel collector with huge pages | 1.02 cores, within the range of ZGC's runs |
 | Pinning each loop to a core | Up to 0.2 core under pressure, and no better p99 |
 | Scheduler slices of 0.1 ms for the commit path | No change in three rounds |
-| The loops for reads at nice -5 | No gain alone, as the generator then waits instead. With the generator at -5 too, the read p99 halved in four of six phases |
+| The loops for reads at nice -5 | No gain alone, as the generator then waits instead. With the generator at -5 too, the read p99 fell by 40% or more in five of six phases |
 | Priorities inside the generator's loops (`bbd23c7`) | Replaced by separate loops: the shared thread still waited for a core |
 | The generator's loop for updates blocks instead of polling | It saves 0.05 core, but notices arrivals up to 1 ms late: p50 3.9 against 3.1 |
 | Compact object headers in the generator | No change |
