@@ -111,7 +111,7 @@ The final version, side by side on cached data, each under its own generator:
 | The parallel collector with huge pages | 1.02 cores, within the range of ZGC's runs |
 | Pinning each loop to a core | Up to 0.2 core under pressure, and no better p99 |
 | Scheduler slices of 0.1 ms for the commit path | No change in three rounds |
-| The loops for reads at nice -5 | No gain alone, as the generator then waits instead. With the generator at -5 too, the read p99 fell by 40% or more in five of six phases |
+| The loops for reads at nice -5 | No gain alone, as the generator then waits instead. With the generator at -5 too, the read p99 fell by a third or more in five of six phases |
 | Priorities inside the generator's loops (`bbd23c7`) | Replaced by separate loops: the shared thread still waited for a core |
 | The generator's loop for updates blocks instead of polling | It saves 0.05 core, but notices arrivals up to 1 ms late: p50 3.9 against 3.1 |
 | Compact object headers in the generator | No change |
