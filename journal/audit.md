@@ -156,7 +156,7 @@ statements did not produce.
 
 | Subject | Method | Result |
 | --- | --- | --- |
-| Certification, replay, filtered scans, snapshot advance, escrow columns, DDL beside writers, advisory locks, request ids | Read; 470 seeds of the serial oracle, 120 of them with each replay's charged cost added to the digest | Five faults. The costs were equal at all sites |
+| Certification, replay, filtered scans, snapshot advance, escrow columns, DDL beside writers, advisory locks, request ids | Read; 560 seeds of the serial oracle, 120 of them with each replay's charged cost added to the digest | Five faults. The costs were equal at all sites |
 | Skipping an entry | Read, with the history of its case in `ApplyPipelineTest` | No fault. The case kept all of its assertions when it changed, and gained one |
 | The Java reader of table files | RocksDB's source, at 11.14 instead of our 11.8: zeroed sequence numbers and range tombstones, ingested files, the order of live files, the flags of a block's footer, deletion under a reader, checksums | No fault |
 | Value compression | A round trip of 53,400 random values under 178 models | No fault |
@@ -169,6 +169,7 @@ statements did not produce.
 | Cursors whose functions write, with savepoints | PostgreSQL 15, on 9,582 random statements | No difference |
 | Spilled sorts and aggregates | PostgreSQL 15, on 21 queries over 400,000 rows, with keys that are equal in different representations | No difference |
 | Moving a session to another event loop | `netty-transport` 4.2.21: cached executors, pending reads and writes, a close without a registration | No fault |
+| Operators, functions and casts | PostgreSQL 15, on 35,826 expressions with edge values | Beside the documented differences and the locale, only the leniencies below, `avg` of `-0`, and `right` at the least integer |
 | 0.1.0 and 0.2.0 in one cluster | Both releases' results for 35,827 expressions over the replayable overloads, 1,081 statements of the comparison tests, and the row order of 2,500 random queries; a forced replay of the differences; the changes of the parser and the binders | One fault, in nine forms |
 | The same cluster under the serial oracle's statements | 21,000 statements within the subset, and 27,000 of any kind with replay off, from nine concurrent clients | Equal rows at all sites. Outside the subset, the upgraded sites stop, as documented |
 
@@ -182,6 +183,10 @@ checks at its first run.
 | `full-disk`, `stalled-disk`, `schema-change-full-disk` | 17,121 | 180 | 1,687 |
 | `rejoin-kill-all`, `rejoin-pause-joiner`, `rejoin-kill-joiner`, `pause-minority`, `overload` | 77,095 | 192 | 1,472 |
 | With three replicas and a consumer of the change stream: `replica-kill`, `replica-kill-upstream`, `replica-pause-upstream`, `replica-pause`, `replica-wipe`, `isolate-minority`, `kill-all` | 133,894 | 932 | 1,471 |
+
+The workload of `overload` was replaced after it failed on 2 cores. There, the old one made only one site of three refuse
+updates, under the old congestion controller as under the new. The new one has the same limits and assertions, and passed.
+Each of the three ran once.
 
 ## Faults found
 
@@ -207,6 +212,7 @@ Only the fault of the state transfer is in 0.1.0.
 - An `UPDATE` or `DELETE` of no rows succeeds in a read-only transaction. PostgreSQL raises 25006.
 - `ON CONFLICT DO UPDATE` updates a row that the statement's own trigger has changed. PostgreSQL raises 21000.
 - `TRUNCATE` and `ALTER TABLE` succeed under the transaction's open cursor, which keeps its rows. PostgreSQL raises 55006.
+- Some invalid input is accepted: `time 'Jan 5 2024'` is 20:24, and `interval '2024-1-5'` has a value. A fix changes the replayable subset.
 - No test finds new syntax that lacks a `denyReplayBefore`. Only a comparison with the previous release does.
 - `ordo_set_replay(false)` does not keep certification from evaluating the conditions of predicate reads and new constraints.
 

@@ -103,6 +103,26 @@ class CongestionControllerTest {
         assertThat(offerMessages(2, 1000).refusedCount()).isZero();
     }
 
+    @Test
+    void leavesHeadroomForALaggingPeer() {
+        offerMessages(1, 1000);
+        capacityPerSecond = 1200;
+        long fullCount = overloadMajority(10_000);
+        isPeerLagging = true;
+
+        assertThat(overloadMajority(10_000)).isBetween(fullCount / 2, fullCount * 9 / 10);
+    }
+
+    /** Reports the bottleneck's queue as the majority's delay, and returns the number of completed messages. */
+    private long overloadMajority(long durationMillis) {
+        long completedCount = 0;
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+            peerDelayMillis = Math.max(0, bottleneckIdleNanos - nowNanos) / MILLISECOND;
+            completedCount += offerMessages(2, 10).completedCount();
+        }
+        return completedCount;
+    }
+
     private Result offerMessages(int countPerMillisecond, long durationMillis) {
         long completedCount = 0;
         long refusedCount = 0;
