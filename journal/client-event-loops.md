@@ -99,6 +99,10 @@ The final version, side by side on cached data, each under its own generator:
 | Update p99 | 10.4, 14.9, 8.6 | 6.4, 8.6, 7.1 |
 | Read p99 | 3.9, 5.4, 3.1 | 3.8, 5.6, 3.8 |
 
+One run of 15 s at 40 GB took 2.5 cores, 1.8 of them in the loops, with a p99 of 17 for updates and 4.7 for reads. The loops had taken
+1.2 to 1.5 earlier, and we did not separate the threshold from the host's drift. At twice the load under pressure, reads queued for 3 to 4 s
+while updates had a p50 of 4.3 and a p99 of 15. No request failed.
+
 ## What did not help
 
 | Attempt | Result |
