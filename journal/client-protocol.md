@@ -23,7 +23,8 @@ for 50 ms no longer counts toward the size.
 ## Measurements
 
 An 8-core AMD EPYC virtual machine, one site, 1,000,000 rows. The servers were pinned to 2 cores and pgbench (64
-connections) to the other 6. The figures are reads for each second of the server's CPU time, in three alternating runs of 5 s.
+connections) to the other 6. The figures are reads for each second of the server's CPU time, in three alternating runs of
+`pgbench -n -M prepared -c 64 -j 4 -T 5 -f SCRIPT`, or of its other modes.
 The machine's speed drifted by up to 2 times over minutes, so only figures in one row are comparable.
 
 | read | Ordo | PostgreSQL 15 |

@@ -128,6 +128,13 @@ cluster can still cost a view change, if it hits the sequencer.
 | One random fault, median of 300 seeds | 683 ms | 542 ms |
 | Three faults: seeds over 1 s; the worst | 38 of 300; 2,353 ms | 30 of 300; 1,616 ms |
 
+Each figure is the slowest commit of any connected site in one run, so it includes up to 127 ms of commit latency. The runs
+are in simulated time, with nine sites, the rail delays and 1 ms for an fsync.
+
+```sh
+mvn -pl simulation -am test -Dtest=AvailabilitySimulationTest -Dsurefire.failIfNoSpecifiedTests=false -Dsimulation.seedCount=300
+```
+
 `view-change-crash` needs 350 ms of the sequencer's silence without an election. It now first cuts one follower off for 180 ms,
 which gives every site the full timeout. Its limits, its burst and its checks are the same. Its count of transactions in flight
 includes those that wait for the congestion window; `--set engine.initial_window=16MB` puts them all into the broadcast.

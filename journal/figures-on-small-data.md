@@ -1,8 +1,7 @@
 # Figures on data that fits in the cache, at 601185d
 
 Figures for [the rail benchmark](../docs/benchmark.md), with the defaults: fsync, checksums and encryption between sites.
-Rejoins, restarts and the 40 GB data set are measured in [recovery.md](../docs/recovery.md), single statements in [sql.md](../docs/sql.md),
-and faults in [testing.md](../docs/testing.md).
+Other entries cover [rejoins and restarts](rejoin-runs.md), [single statements](sql-executor.md#time-beside-postgresql) and [faults](history-checker.md).
 
 ## Set-up
 

@@ -1,6 +1,6 @@
 # Rejoins and restarts on nine machines
 
-[The last section](#at-the-peak) has the runs behind [docs/recovery.md](../docs/recovery.md#measurements). All others predate 601185d, and so the
+[The last section](#at-the-peak) has the runs behind [the current figures](../docs/performance.md). All others predate 601185d, and so the
 [table reader](table-reader.md) and the [pacing of transfers](state-transfer.md#pacing-by-the-donors-latency).
 
 ## Copying the full data set under load

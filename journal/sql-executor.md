@@ -86,6 +86,21 @@ Charging each expression to the work budget adds a test of a flag to a first exe
 alternately three times on a busy machine, could not resolve it: a point update took 350, 319 and 602 ns before, and 380,
 484 and 353 ns after.
 
+## sqllogictest
+
+This run predates 601185d. 60,000 generated statements showed no difference from PostgreSQL.
+
+The corpus has 622 files. Its expected results come from SQLite, so PostgreSQL decides wherever Ordo gives another one.
+
+| Outcome | Queries | Other statements |
+| --- | ---: | ---: |
+| The expected result, or PostgreSQL's result or error | 5,464,390 | 210,738 |
+| Refused: changes through a view, bit strings, and triggers and `REINDEX` in SQLite's syntax | 2 | 32 |
+| An overflow or a division by zero that PostgreSQL skips beside a constant null | 18 | 0 |
+| Wrong rows | 0 | 0 |
+
+That is a pass rate of 99.999%.
+
 ## Time beside PostgreSQL
 
 This run predates 601185d, and so the [table reader](table-reader.md) and [adaptive plans](adaptive-plans.md).
