@@ -84,7 +84,7 @@ Medians in ms, again on a shared machine. "After" gives two runs, each with its 
 | Small tenant and a frequent status | 6.0 (4.2) | 3.7 (1.7), 6.5 (1.8) |
 | `NOT EXISTS` a new order, all customers | 76 (5.0) | 33 (1.6), 36 (1.9) |
 
-74 further queries and some trials by hand found three missing techniques: bounds from a date or timestamp under a cast, bounds from
+74 further queries and some single trials found three missing techniques: bounds from a date or timestamp under a cast, bounds from
 `a < x OR (a = x AND id < y)`, which went from 1,597 ms to 0.5, and lookups for `IN (SELECT ... LIMIT n)`.
 
 Four of the 74 still missed the target in the last run, and two more did in earlier ones, at 4.1 times. All take under 11 ms.

@@ -24,7 +24,7 @@ Deliveries have received the same oldest order. The second needs `SKIP LOCKED` i
 No transaction got another error. After a run, BenchBase reports five statistics views as missing, such as
 `pg_stat_bgwriter`, and goes on.
 
-The slowest statement was FindFlights, at 8 to 12 ms. Trying it by hand showed that an index on a `timestamp` was not used
+The slowest statement was FindFlights, at 8 to 12 ms. Running it alone showed that an index on a `timestamp` was not used
 for a comparison with `now()`. [That is fixed](adaptive-plans.md#trials-that-continue), which did not change FindFlights itself.
 
 A first alternating run of TPC-C was void: both workloads have a table named `customer`, and SEATS had replaced it.
