@@ -25,9 +25,9 @@ class SubscriberTest {
             CREATE TABLE events (name text, class class)""";
 
     @Test
-    void copiesUnderLoadAndFollowsChanges() throws Exception {
-        try (var sites = TestCluster.start(1);
-                Connection client = sites.connect(1);
+    void copiesUnderLoadAndFollowsChangesAtAnotherSite() throws Exception {
+        try (var sites = TestCluster.start(3);
+                Connection client = sites.connect(2);
                 Connection subscriber = PostgresServer.connectToNewDatabase()) {
             Jdbc.execute(subscriber, SCHEMA);
             Jdbc.execute(client, SCHEMA);
@@ -40,14 +40,14 @@ class SubscriberTest {
             Jdbc.execute(client, "CREATE PUBLICATION everything FOR ALL TABLES");
             var isStopped = new AtomicBoolean();
             try (var executor = Executors.newCachedThreadPool()) {
-                var sellers = Stream.generate(() -> executor.submit(() -> sellSeats(sites, isStopped)))
-                        .limit(3)
+                var sellers = Stream.of(2, 3, 3)
+                        .map(site -> executor.submit(() -> sellSeats(sites, site, isStopped)))
                         .toList();
                 try {
                     Jdbc.execute(
                             subscriber,
-                            "CREATE SUBSCRIPTION copy CONNECTION 'host=127.0.0.1 port=%d dbname=ordo user=ordo password=%s' PUBLICATION everything"
-                                    .formatted(sites.getPort(1), TestCluster.PASSWORD));
+                            "CREATE SUBSCRIPTION copy CONNECTION 'host=127.0.0.1,127.0.0.1 port=%d,%d dbname=ordo user=ordo password=%s' PUBLICATION everything"
+                                    .formatted(sites.getPort(1), sites.getPort(3), TestCluster.PASSWORD));
                     waitForResult(subscriber, "SELECT DISTINCT srsubstate FROM pg_subscription_rel", List.of("r"));
                 } finally {
                     isStopped.set(true);
@@ -60,6 +60,7 @@ class SubscriberTest {
                     .containsExactly("t");
             waitForEqualRows(client, subscriber);
 
+            sites.getCluster().stopSite(1);
             for (String sql : List.of(
                     "INSERT INTO tickets SELECT n + 0.50, n, '{first,NULL}', now(), '{\"a\": \"ü\"}', '\\x00ff' FROM generate_series(1, 9) n",
                     "DELETE FROM trips WHERE id = 9; UPDATE tickets SET id = -id WHERE trip = 2",
@@ -81,9 +82,10 @@ class SubscriberTest {
         }
     }
 
-    private static int sellSeats(TestCluster sites, AtomicBoolean isStopped) throws SQLException, IOException {
+    private static int sellSeats(TestCluster sites, int site, AtomicBoolean isStopped)
+            throws SQLException, IOException {
         int saleCount = 0;
-        try (Connection connection = sites.connect(1)) {
+        try (Connection connection = sites.connect(site, "seller-" + site)) {
             for (; !isStopped.get() || saleCount < 50; saleCount++) {
                 Jdbc.execute(
                         connection,
