@@ -4,7 +4,7 @@
 
 The [earlier runs](history-checker.md#reaching-the-peak) had 25 million seats, and three passed only after their fault
 windows had been corrected. These runs used all 40 GB, and a rule for the windows that was written before the first run and
-never changed. They were designed independently of the product's code. [Testing](../docs/testing.md#nine-machines) has the results.
+never changed. They were designed independently of the product's code. [Testing](../docs/testing.md#nine-machines) has the results of the last run.
 
 ## Method
 
@@ -38,6 +38,33 @@ partitions did not. Each run was made once.
 Faults came faster than sites recovered, so P4 applied to only 63% and 56% of the sites' time. Sites that were down refused their
 clients, so the cluster committed about two thirds of the peak. A slower schedule would test P4 for more of the time.
 
+## Results of the first two runs
+
+| | Defaults, `88ba45c` | `broadcast.ordering = timestamp`, `0ff3663` |
+| --- | --- | --- |
+| Faults; seconds | 101; 643 | 59; 379 |
+| Attempts in the history | 1,059,439 | 661,159 |
+| Commits; answered reads, a second. Clients of a failed site did not move | 12,640; 117,575 | 12,441; 126,698 |
+| Checks of P1 to P3, P5 and request ids | Passed | Passed |
+| Rail checks at one site; `ordo_verify` of all nine | Passed; passed | Passed, without the preloaded bookings; passed |
+| Share of the sites' time in which P4 applied | 56% | 63% |
+| Checks of P4 | **Failed**: 4 `STALL`, 3 `RESPONSE_TIME`, 816 `AVAILABILITY` | **Failed**: 1 `STALL`, 1 `RECOVERY` |
+| Longest answer at a connected site | 3.08 s | 2.83 s |
+| Longest time from a fault's end to the site's first commit or next fault | 56 s | 60.5 s |
+| An empty disk: the copy; until the site served | 222 s; 302 s | Not injected |
+
+These are all violations:
+
+| Run | Circumstances | Violation |
+| --- | --- | --- |
+| Defaults | A partition of 4 s, whose bridge was copying its rows | For 7 s after it, four sites refused about 99% of their updates as overload. Two stalled, for 3.2 and 3.5 s |
+| Defaults | A restarted site lost its lease 5 s after it began to serve, and the sequencer was then killed | A stall of 5.2 s, and 424 errors |
+| Defaults | A partition whose bridge was one site, and a kill just after it | Three answers of 3.05 to 3.08 s, and 13 errors |
+| Defaults | A site's disk fell below its reserve of 1 GB, which was no planned fault | 376 answers of 53100 in the run's last 8.2 s |
+| Defaults | Two forward jumps of a clock, which end the site's lease | 3 errors |
+| Timestamp | All sites lost power, and returned at different times | A stall of 4.1 s, in 12 s of refusals as overload. `3dae63d` addresses it, and it did not recur with the defaults |
+| Timestamp | A site was killed three times in 36 s | It needed 60.5 s to commit again |
+
 ## Timestamp order, `0ff3663`
 
 `ordo_verify` compared 443,512,100 keys and 42.8 GB in 283 s. The rail checks found all 3,447,924 acknowledged bookings. The
@@ -65,6 +92,45 @@ acknowledged bookings. The site with the empty disk copied 20.5 GB in 222 s from
 Some restarted sites did not work off their generator's queue within 45 s, and its requests then took 4.4 s, while the recorder's
 clients at the same site were served normally. No check counts a queue at the client.
 
+## Defaults, `11f623d`
+
+This run repeated the check after the work on [overload](overload-detection.md) and [restarts](cold-start.md), with seed 3 and the same
+rule. It was made once, after 160 s of load. Its set had seven more faults, among them a kill of the joiner during its copy.
+
+The 112 faults were 37 kills, 28 pauses, 18 clock jumps, 16 partitions, 5 power losses, 4 disk caps, 2 periods of loss, an old disk and an empty
+one. Eleven kills hit a new sequencer, three a site that was catching up, and three a `CREATE INDEX`. The cluster reached view 55. Eleven
+partitions had a `CUT_OFF` window, and the clocks differed by up to 25 ms. Rule 6 left out 765 attempts, of which 118 took over 3 s.
+
+`ordo verify` compared 463,696,452 keys and 44.7 GB in 357 s. The rail checks read 274 million rows, and found all 8,864,392 acknowledged bookings.
+All sites had the three acknowledged columns, and none had the interrupted index.
+No recorded attempt at a connected site got 53000, and no clock jump caused an error.
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| Sites 2 and 7 stalled for 2.6 and 2.8 s, from 0.4 s after a bridge partition healed | Both had committed through the relay in 200 to 230 ms. They fell to `catching_up` while the other relayed sites returned to direct latencies. `Peers` leaves a relay once heartbeats pass; if another lane is still dialing then, its frames are dropped. That fits, but was not reproduced | Open. Try keeping the relay until all lanes are connected |
+| `RECOVERY` of 71.5 s at the joiner | The checker starts a recovery at every site when a majority returns, even inside that site's own window. The copy ended 44 s after that; from then it took 34 s | It counts, because no check changes after a run. The next longest took 29.5 s |
+| A rehearsal of 55 s, on a build seven commits earlier, failed P4 | Its faults were a clock jump, two partitions and a power loss of all sites. All committed 5.5 to 8.3 s after their start. Site 4 lost its lease 15 s after it became active, 7 s after its new generator began, and applied nothing for 3 s | Open. A cold JVM under the full load is the likely cause; a pause of its virtual machine was not excluded |
+| Reads queued at the generator after a cold start | After the last power loss they were over 2 s late for at least 40 s at seven sites. On the slowest machine they were so almost throughout, also before the first fault, with one idle core | Open. No check counts a queue at the client |
+
+Two things differed from the plan. Site 7's generator was still connecting when its site was killed, and exited, so that site had only the
+recorder's load for 240 s. The sites logged their admission control's samples, 20 lines a second.
+
+### The change stream
+
+Two consumers, written for this check, followed a publication of the history's two tables. Each took its slot's snapshot under load, moved
+to a random site within 6 s, and wrote what it received to a file. One resumed at its own position, and one at the slot's. The files were
+compared with the history afterwards:
+
+- Each transaction holds exactly the appends of one attempt that was not aborted, in the order of its statements.
+- Each change adds one element, and the snapshot with all changes gives the final rows.
+- Each of 427,000 reads of these transactions saw the list that the stream gives at that point, so its order is the serial one.
+- Each of 51,000 escrow values is the previous one plus the client's difference.
+- Both consumers got the same changes at the same positions.
+
+All of that held. Deleting, repeating or moving one line of a file made the comparison fail. The first consumer got no transaction twice.
+The second got 9,836 twice, of which it had confirmed 2,328, in four sessions. The manual had said that a confirmed transaction is
+not sent again. A confirmation has no acknowledgement, and a site that fails cannot store it, so the manual was corrected.
+
 ## Review of the changed fault tests
 
 Each change from `601185d` to `88ba45c` in the checker, the scenarios and the simulation was read for a looser limit, timing,
@@ -81,3 +147,6 @@ workload or seed.
 | `ModelCheckTest` skips without spin | Accepted, because CI fails on a skipped test |
 | `PointInTimeRecoveryTest` damages the last segment that the restore needs | The old test could damage one that was never read. The assertion is the same |
 | `RocksStoreTest`, `SiteProtectionTest`, `ReplayBudgetTest` | They follow changed behaviour. The first no longer requires that the oldest snapshot is the one that expires |
+
+From `04952cf` to `f5e3d64`, the scenarios, the availability checks and the simulation's fault tests only gained cases. The workload of `overload` then
+[changed](overload-detection.md), with the same clients, durations and assertions.
