@@ -77,7 +77,12 @@ public final class PostgresServer {
         Path versions = Path.of("/usr/lib/postgresql");
         Assumptions.assumeTrue(Files.isDirectory(versions), "PostgreSQL is not installed in " + versions);
         try (Stream<Path> directories = Files.list(versions)) {
-            return directories.map(version -> version.resolve("bin")).filter(directory -> Files.isExecutable(directory.resolve("initdb"))).min(Comparator.naturalOrder()).orElseGet(() -> Assumptions.abort("Assumption failed: no PostgreSQL server is installed in " + versions));
+            return directories
+                    .map(version -> version.resolve("bin"))
+                    .filter(directory -> Files.isExecutable(directory.resolve("initdb")))
+                    .min(Comparator.naturalOrder())
+                    .orElseGet(() ->
+                            Assumptions.abort("Assumption failed: no PostgreSQL server is installed in " + versions));
         }
     }
 
