@@ -2,7 +2,7 @@
 
 **Which transaction.** The first statement used the id up, so pgjdbc's hidden type lookup committed it. "Any statement that may
 write" was the first fix, and fails the same way for `SELECT nextval(...)`. "Only if a key was written" lets an UPDATE of no row
-pass its id to an unrelated write. So DML and DDL always use the id, and a query uses it only if it wrote. Any error clears it,
+pass its id to an unrelated write. So DML always uses the id, and any other statement only if it wrote. Any error clears it,
 because a sale that fails at Parse cannot be told from a read that does.
 
 **Which user.** Ids were by user, so an administrator got `aborted` for an application's commit. One namespace for all would make

@@ -41,6 +41,9 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called before each write. It may throw to refuse it. */
     protected void checkWrite(Write write) {}
 
+    /** Called when the writes after the first writeCount are undone. */
+    protected void handleRollback(int writeCount) {}
+
     /** Replaces the stored state under the writes. No cursor may be open. */
     protected final void setState(StoreReader state) {
         this.state = state;
@@ -149,6 +152,7 @@ public class BufferedTransaction implements KeyValueTransaction {
     @Override
     public final void rollbackToSavepoint(int savepoint) {
         buffer.truncate(savepoint);
+        handleRollback(savepoint);
     }
 
     /** Returns whether the transaction has written or deleted key. */

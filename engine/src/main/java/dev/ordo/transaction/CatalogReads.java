@@ -23,6 +23,7 @@ final class CatalogReads {
     private final RecordingTransaction transaction;
     private final Set<Integer> sequenceOids = new TreeSet<>();
     private boolean dependsOnAllObjects;
+    private boolean isNarrowed;
 
     CatalogReads(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
@@ -41,6 +42,11 @@ final class CatalogReads {
         return dependsOnAllObjects;
     }
 
+    /** Returns whether the last {@link #narrowSteps} has replaced read. */
+    boolean isReplaced(Read read) {
+        return isNarrowed && CatalogKeys.isVersionKey(read.key());
+    }
+
     /** Completes the writes of a transaction that has changed the catalog. */
     void invalidateDependents() {
         transaction.setReadMode(ReadMode.BLOCKING);
@@ -54,6 +60,7 @@ final class CatalogReads {
 
     /** Returns steps, in which those that cannot be replayed read the used objects instead of the catalog's version. */
     List<Step> narrowSteps(List<Step> steps) {
+        isNarrowed = false;
         if (dependsOnAllObjects
                 || transaction.hasStructuralWrites()
                 || site.stateMachine.getClusterVersion() < MIN_CLUSTER_VERSION
@@ -78,6 +85,7 @@ final class CatalogReads {
             objectReads.add(Read.ofKey(isPresent ? Read.Kind.VALUE : Read.Kind.ABSENT, key));
         }
         objectReads.sort(Comparator.comparing(Read::key, Arrays::compareUnsigned));
+        isNarrowed = true;
         List<Step> narrowed = new ArrayList<>();
         for (Step step : steps) {
             if (step.invocation() != null) {

@@ -39,26 +39,25 @@ final class Committer {
         if (transaction.hasStructuralWrites()) {
             transaction.catalogReads.invalidateDependents();
         }
+        transaction.endTrailingStep();
+        ReadSetCheck readSetCheck = new ReadSetCheck(transaction);
         RangeValidation ranges =
                 RangeValidation.isNeeded(site, transaction) ? new RangeValidation(site, transaction) : null;
         List<PredicateRead> predicateReads = transaction.filteredScans.createPredicateReads(transactionTimestamp);
         List<IndexBuild> indexBuilds =
                 transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
-        List<Step> steps = List.of();
-        List<byte[]> chunks = List.of();
         site.heapLimit.checkTransactionSize(transaction);
-        if (transaction.isLarge()) {
-            chunks = CommitEncoder.encodeChunks(
-                    refineReads(List.of(CommitEncoder.createPlainStep(transaction)), transaction, ranges)
-                            .getFirst());
-
-            transaction.discardReadsAndWrites();
-        } else if (transaction.isReplayable() && site.stateMachine.isReplayEnabled()) {
-            steps = encoder.createReplayableSteps(transaction, true);
-        } else {
-            steps = List.of(CommitEncoder.createPlainStep(transaction));
-        }
+        List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()
+                ? encoder.createReplayableSteps(transaction, true)
+                : List.of(CommitEncoder.createPlainStep(transaction));
         steps = refineReads(steps, transaction, ranges);
+        readSetCheck.checkSteps(steps);
+        List<byte[]> chunks = List.of();
+        if (transaction.isLarge()) {
+            chunks = CommitEncoder.encodeChunks(steps.getFirst());
+            steps = List.of();
+            transaction.discardReadsAndWrites();
+        }
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(
                 transaction.getSnapshotSeqno(),

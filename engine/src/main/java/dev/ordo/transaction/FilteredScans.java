@@ -11,6 +11,7 @@ import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.TableWatches;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,6 +41,7 @@ final class FilteredScans {
     private final SiteServices site;
     private final RecordingTransaction transaction;
     private final List<ScanStep> scanSteps = new ArrayList<>();
+    private final List<Scan> predicateScans = new ArrayList<>();
     private @Nullable Scan currentScan;
     private int matchedKeyCount;
     private long statementCount;
@@ -132,9 +134,19 @@ final class FilteredScans {
             if (result != null) {
                 transaction.replaceReads(step.stepIndex(), step.scan().readIndexes(), result.matchedRanges());
                 predicates.add(result.predicate());
+                predicateScans.add(step.scan());
             }
         }
         return predicates;
+    }
+
+    /** Returns whether read is of the kind that a predicate read has replaced, by its keys alone. */
+    boolean isReplaced(Read read) {
+        return predicateScans.stream()
+                .anyMatch(scan -> read.end() == null
+                        ? scan.isSecondary() && TableWatches.getStorageId(read.key()) == scan.storageId()
+                        : Arrays.equals(read.key(), scan.range().key())
+                                && Arrays.equals(read.end(), scan.range().end()));
     }
 
     private final class RecordingCursor implements KeyValueCursor {
@@ -143,6 +155,11 @@ final class FilteredScans {
         private final List<byte[]> matchedKeys = new ArrayList<>();
         private final BitSet readIndexes = new BitSet();
         private long matchCount;
+
+        /** The row of the current index entry, and the index that its read is expected at. */
+        private byte @Nullable [] rowKey;
+
+        private int rowReadIndex;
 
         /** The cursor of a streaming result may outlive its statement. */
         private final long statementNumber = statementCount;
@@ -154,9 +171,11 @@ final class FilteredScans {
 
         @Override
         public boolean next() {
+            addRowRead();
             if (entries.next()) {
                 if (filter.isSecondary() && transaction.isRecording()) {
-                    readIndexes.set(transaction.getReads().size());
+                    rowKey = filter.decodeRowKey(entries.getKey(), entries.getValue());
+                    rowReadIndex = transaction.getReads().size();
                 }
                 return true;
             }
@@ -167,6 +186,16 @@ final class FilteredScans {
                 completeScan(transaction.getReads());
             }
             return false;
+        }
+
+        private void addRowRead() {
+            if (rowKey != null
+                    && transaction.isRecording()
+                    && rowReadIndex < transaction.getReads().size()
+                    && Arrays.equals(transaction.getReads().get(rowReadIndex).key(), rowKey)) {
+                readIndexes.set(rowReadIndex);
+            }
+            rowKey = null;
         }
 
         private void completeScan(List<Read> reads) {

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * A transaction's scans that only build an index or validate a constraint. They leave the read set, and the commit checks and
@@ -38,7 +39,7 @@ final class MemberScans {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
     /** The reads in {@code [readStart, readEnd)}: the absent keys of a new unique index, and the table. */
-    private record Scan(int memberOid, int readStart, int readEnd) {
+    private record Scan(int memberOid, int readStart, int readEnd, int writeCount) {
         boolean isMemberOf(Table table) {
             return memberOid > 0
                     ? table.findMember(memberOid) != null
@@ -63,24 +64,45 @@ final class MemberScans {
         if (transaction.isRecording()
                 && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION) {
             List<Read> reads = transaction.getReads();
+            Table table = loadCurrentCatalog().getTable(tableOid);
             // An empty table is not in use, and its watch would cost a commit latency.
-            if (reads.getLast().rowCount() > 0) {
+            if (reads.getLast().rowCount() > 0 && isTableScan(reads.getLast(), table)) {
                 int readStart = reads.size() - 1;
-                if (loadCurrentCatalog().getTable(tableOid).findMember(memberOid) instanceof Index index) {
+                if (table.findMember(memberOid) instanceof Index index) {
                     while (TableWatches.getStorageId(reads.get(readStart - 1).key()) == index.storageId()) {
                         readStart--;
                     }
                 }
                 scansByTableOid
                         .computeIfAbsent(tableOid, _ -> new ArrayList<>())
-                        .add(new Scan(memberOid, readStart, reads.size()));
+                        .add(new Scan(memberOid, readStart, reads.size(), transaction.getWriteCount()));
             }
         }
     }
 
-    /** Has all scans so far certified. After a rollback to a savepoint, their oids may denote other members. */
-    void clear() {
-        scansByTableOid.clear();
+    private static boolean isTableScan(Read read, Table table) {
+        Read whole = Read.ofStorage(table.storageId());
+        return Arrays.equals(read.key(), whole.key()) && Arrays.equals(read.end(), whole.end());
+    }
+
+    /**
+     * Has the scans certified that a rollback to writeCount writes may have undone. Their oids may come to denote other members,
+     * and their indexes other reads.
+     */
+    void removeScansSince(int writeCount) {
+        scansByTableOid.values().forEach(scans -> scans.removeIf(scan -> scan.writeCount() >= writeCount));
+        scansByTableOid.values().removeIf(List::isEmpty);
+    }
+
+    /** Returns a test of whether a read is of the kind that {@link #findExemptReads} may return, by its keys alone. */
+    Predicate<Read> createExemptionTest() {
+        Set<Integer> indexStorageIds = new HashSet<>();
+        List<Table> tables = listExemptTables();
+        tables.forEach(table -> table.indexes().stream()
+                .filter(index -> !table.isClustered(index))
+                .forEach(index -> indexStorageIds.add(index.storageId())));
+        return read -> indexStorageIds.contains(TableWatches.getStorageId(read.key()))
+                || tables.stream().anyMatch(table -> isTableScan(read, table));
     }
 
     /** Returns the ids of the tables whose change logs {@link #createIndexBuilds} relies on. */

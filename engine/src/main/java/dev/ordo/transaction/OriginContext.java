@@ -7,6 +7,9 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -82,6 +85,8 @@ final class OriginContext implements ExecutionContext {
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean hasSideEffects;
+    private boolean hasOutermostModification;
+    private boolean hasModification;
 
     /** 0 until it is first asked for. */
     private long transactionId;
@@ -120,6 +125,8 @@ final class OriginContext implements ExecutionContext {
         replayObstacle = null;
         deniedConstruct = null;
         hasSideEffects = false;
+        hasOutermostModification = false;
+        hasModification = false;
         capturedSettingNames = Set.of();
         modesBeforeStatement = getConstraintModes();
         statementStartNanos = connection.site.scheduler.getNanoTime();
@@ -186,6 +193,11 @@ final class OriginContext implements ExecutionContext {
     @Nullable
     CapturedStatement captureStatement(PreparedSql statement, @Nullable Object[] parameters, QueryResult result) {
         unusedSequenceValues = null;
+        if (!statement.isReadOnly()
+                && transaction instanceof RecordingTransaction recording
+                && recording.isWriteForbidden()) {
+            denyReplay("a volatile function in read-only mode");
+        }
         if (deferredConstraints != null) {
             captureModes(CapturedValues.INITIAL_CONSTRAINT_MODES, modesBeforeStatement);
             captureModes(CapturedValues.FINAL_CONSTRAINT_MODES, deferredConstraints.getModes());
@@ -599,6 +611,19 @@ final class OriginContext implements ExecutionContext {
         if (transaction instanceof RecordingTransaction recording) {
             recording.catalogReads.addAllObjects();
         }
+    }
+
+    @Override
+    public void reportModification(boolean isOutermost) {
+        hasModification = true;
+        hasOutermostModification |= isOutermost;
+    }
+
+    /** Returns whether statement, which has just completed, has run DML. That of a query's functions does not count. */
+    boolean hasRunModification(Statement statement) {
+        return statement instanceof DmlStatement
+                ? hasOutermostModification
+                : hasModification || statement instanceof DdlStatement.Truncate;
     }
 
     @Override

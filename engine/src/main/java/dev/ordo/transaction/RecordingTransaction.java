@@ -76,7 +76,10 @@ final class RecordingTransaction extends BufferedTransaction {
     private final ArrayList<byte[]> claimedKeys = new ArrayList<>();
     final SequenceDraws sequenceDraws = new SequenceDraws();
 
-    private boolean isRecording;
+    /** Whether it can never write. It then records only the reads that need no memory of the shared budget. */
+    private final boolean isAlwaysReadOnly;
+
+    private boolean isRecording = true;
     private boolean isWriteForbidden;
     private @Nullable String replayObstacle;
     private boolean hasStructuralWrites;
@@ -102,7 +105,8 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean hasOutdatedCandidates;
 
     /** Takes over snapshot, and reads it through reader. */
-    RecordingTransaction(SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isReadOnly) {
+    RecordingTransaction(
+            SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isAlwaysReadOnly) {
         super(reader, mode);
         this.site = site;
         this.escrowReads = new EscrowReads(this);
@@ -111,8 +115,8 @@ final class RecordingTransaction extends BufferedTransaction {
         this.filteredScans = new FilteredScans(site, this);
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();
-        this.isRecording = !isReadOnly;
-        this.isWriteForbidden = isReadOnly;
+        this.isAlwaysReadOnly = isAlwaysReadOnly;
+        this.isWriteForbidden = isAlwaysReadOnly;
     }
 
     Snapshot getSnapshot() {
@@ -293,6 +297,16 @@ final class RecordingTransaction extends BufferedTransaction {
                 hasUnrecordedReads));
     }
 
+    /** Gives the reads since the last step, such as those of a prepare, a step of their own if they are of rows. */
+    void endTrailingStep() {
+        int readStart = steps.isEmpty() ? 0 : steps.getLast().readEnd();
+        if (steps.isEmpty()
+                || getReads().subList(readStart, reads.size()).stream()
+                        .anyMatch(read -> !CatalogKeys.isVersionKey(read.key()))) {
+            endStep(null, "it ran while a statement was prepared");
+        }
+    }
+
     /** Removes every trace of the current statement, whose result nobody has seen. */
     void undoStatement() {
         closeStatementCursors();
@@ -321,7 +335,6 @@ final class RecordingTransaction extends BufferedTransaction {
         rollbackToSavepoint(stepCount == 0 ? 0 : steps.get(stepCount - 1).writeEnd());
         steps.subList(stepCount, steps.size()).clear();
         escrowReads.rollbackToStep(stepCount);
-        memberScans.clear();
         filteredScans.rollbackToStep(stepCount);
         receivedStepCount = Math.min(receivedStepCount, stepCount);
         endStep(null, "it was rolled back to a savepoint");
@@ -359,7 +372,9 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     public KeyValueCursor scanFiltered(byte[] start, byte[] end, boolean reverse, RowFilter filter) {
         KeyValueCursor entries = scan(start, end, reverse);
-        return isRecording && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
+        return isRecording
+                        && !isAlwaysReadOnly
+                        && site.stateMachine.getClusterVersion() >= Message.WatchTable.MIN_CLUSTER_VERSION
                 ? filteredScans.recordScan(entries, filter)
                 : entries;
     }
@@ -438,6 +453,11 @@ final class RecordingTransaction extends BufferedTransaction {
     }
 
     @Override
+    protected void handleRollback(int writeCount) {
+        memberScans.removeScansSince(writeCount);
+    }
+
+    @Override
     protected void checkValueRead(int byteCount) {
         if (byteCount > largestValueBytes) {
             if (!tryReserveMemory(VALUE_COPY_COUNT * (byteCount - largestValueBytes))) {
@@ -475,6 +495,10 @@ final class RecordingTransaction extends BufferedTransaction {
     private void addRead(Read read) {
         if (reads.size() >= MAX_READ_COUNT) {
             abandonReadSet(createLimitError("it writes, and its reads exceed maxReadCount=" + MAX_READ_COUNT));
+        } else if (isAlwaysReadOnly
+                && readByteCount + (long) reads.size() * READ_OVERHEAD_BYTES > RESERVATION_BYTES / 2) {
+            abandonReadSet(
+                    createLimitError("it began read-only, and its reads exceed maxByteCount=" + RESERVATION_BYTES / 2));
         } else if (!tryReserveMemory(read.getByteCount())) {
             abandonReadSet(site.memory.createExhaustedError());
         } else {

@@ -12,6 +12,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.WouldBlockException;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +63,7 @@ public final class Transaction {
 
     private boolean isEnded;
 
-    /** Whether DML or DDL has run, even on no row. A query counts only by its writes: it may just call nextval. */
+    /** Whether DML has run, even on no row. Other statements count only by their writes. */
     private boolean hasRunUpdate;
 
     private boolean expectsUpdate;
@@ -106,9 +107,9 @@ public final class Transaction {
         checkNoSnapshot();
         snapshotSeqno = snapshot.getSeqno();
         snapshotNanos = site.scheduler.getNanoTime();
-        advance = new SnapshotAdvance(site, snapshotNanos, false);
+        advance = new SnapshotAdvance(site, snapshotNanos, true);
         snapshot.addHolder();
-        recording = new RecordingTransaction(site, snapshot, snapshot, ReadMode.BLOCKING, options.isReadOnly());
+        startRecording(snapshot, snapshot, ReadMode.BLOCKING);
     }
 
     /** Returns whether the transaction has written anything. */
@@ -131,7 +132,7 @@ public final class Transaction {
         return recording == null ? 0 : recording.getWriteByteCount();
     }
 
-    /** Returns whether it has written, or run DML or DDL. Only such a transaction uses its request id. */
+    /** Returns whether it has written, or run DML. Only such a transaction uses its request id. */
     public boolean hasRunUpdate() {
         return hasRunUpdate || hasWrites();
     }
@@ -204,8 +205,7 @@ public final class Transaction {
             boolean isSchemaChange = current.hasStructuralWrites() && !current.hasReadRows() && !statement.isDdl();
             retry = new StatementRetry(connection, statement, parameters, result, snapshotNanos, isSchemaChange);
         }
-        hasRunUpdate |=
-                isUpdate && result.isBuffered() && !result.getCommandTag().startsWith("SELECT");
+        hasRunUpdate |= context.hasRunModification(statement.getStatement());
         if (isUpdate) {
             growthGate.recordUpdate(result.isBuffered() ? result.getCommandTag() : "");
         }
@@ -492,8 +492,13 @@ public final class Transaction {
         Snapshot snapshot = site.store.acquireSnapshot();
 
         snapshotSeqno = snapshot.getSeqno();
-        recording = new RecordingTransaction(
-                site, snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode, options.isReadOnly());
+        return startRecording(snapshot, isConfirmed ? snapshot : new UnconfirmedSnapshot(snapshot), mode);
+    }
+
+    private RecordingTransaction startRecording(Snapshot snapshot, StoreReader reader, ReadMode mode) {
+        // The end of an earlier savepoint may end the read-only mode.
+        recording = new RecordingTransaction(site, snapshot, reader, mode, options.isReadOnly() && !hasSavepoints);
+        recording.setWriteForbidden(options.isReadOnly());
         return recording;
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minSeqno the least seqno of its snapshot, or 0
  * @param requestId its idempotency key, or null
- * @param isReadOnly whether a write fails with 25006. Such a transaction records nothing, so it is cheaper
+ * @param isReadOnly whether a write fails with 25006
  */
 public record TransactionOptions(
         ReadConsistency consistency,

@@ -104,6 +104,9 @@ public interface ExecutionContext extends FunctionContext {
     /** Reports that the result may depend on any object of the catalog, and not only on those that the statement uses. */
     default void reportCatalogRead() {}
 
+    /** Reports the start of an INSERT, UPDATE or DELETE. With isOutermost, it is in the first plan of the client's statement. */
+    default void reportModification(boolean isOutermost) {}
+
     /**
      * Reports that the last read was a scan of the whole table, only to build an index or to validate a constraint.
      *

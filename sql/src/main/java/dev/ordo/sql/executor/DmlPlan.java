@@ -98,6 +98,7 @@ public record DmlPlan(
         }
         if (isModifying) {
             execution.checkWriteAllowed("INSERT, UPDATE or DELETE");
+            execution.reportModification(execution.rootOperator == root);
         }
         StatementEvents outerEvents = execution.events;
         execution.events = null;

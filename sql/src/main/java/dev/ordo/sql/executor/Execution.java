@@ -512,6 +512,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public void reportModification(boolean isOutermost) {
+        context.reportModification(isOutermost);
+    }
+
+    @Override
     public void reportMemberScan(int tableOid, int memberOid) {
         context.reportMemberScan(tableOid, memberOid);
     }
