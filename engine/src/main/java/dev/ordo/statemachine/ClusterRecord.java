@@ -15,7 +15,7 @@ public final class ClusterRecord {
      * The cluster version that this code implements. A change of the message format or of SQL semantics raises it, and
      * takes effect only once {@link #getClusterVersion} has reached it, which needs the support of every site.
      */
-    public static final int SUPPORTED_VERSION = 3;
+    public static final int SUPPORTED_VERSION = 4;
 
     private static final int FORMAT_VERSION = 1;
     private static final long DEFAULT_REQUEST_RETENTION_SECONDS = TimeUnit.HOURS.toSeconds(24);

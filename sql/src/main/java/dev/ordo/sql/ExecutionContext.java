@@ -47,6 +47,15 @@ public interface ExecutionContext extends FunctionContext {
         }
     }
 
+    @Override
+    default boolean usesOldBehavior(String construct) {
+        if (isReplay()) {
+            return getClusterVersion() < CORRECTED_CLUSTER_VERSION;
+        }
+        denyReplayBefore(CORRECTED_CLUSTER_VERSION, construct);
+        return false;
+    }
+
     /** Returns the ledger of a replay, or null in a first execution. */
     default @Nullable PlanningLedger getPlanningLedger() {
         return null;

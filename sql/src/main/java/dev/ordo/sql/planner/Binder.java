@@ -20,6 +20,7 @@ import dev.ordo.sql.replay.PlanningLedger;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -140,6 +141,15 @@ final class Binder {
         if (environment.getClusterVersion() < clusterVersion) {
             denyReplay(construct);
         }
+    }
+
+    /** As {@link ValueContext#usesOldBehavior}, for a construct that is corrected in planning. */
+    boolean usesOldBehavior(String construct) {
+        if (environment.isReplay()) {
+            return environment.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION;
+        }
+        denyReplayBefore(ValueContext.CORRECTED_CLUSTER_VERSION, construct);
+        return false;
     }
 
     ReplayProfile createReplayProfile(Operator root) {

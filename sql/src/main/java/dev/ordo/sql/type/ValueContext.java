@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The session state on which parsing, formatting and casting depend. */
 public interface ValueContext {
+    /** The first cluster version whose entries take the corrected branch at each {@link #usesOldBehavior}. */
+    int CORRECTED_CLUSTER_VERSION = 4;
+
     /** Returns the session's {@code TimeZone} setting. */
     SqlTimeZone getTimeZone();
 
@@ -50,6 +53,16 @@ public interface ValueContext {
     /** As {@link #denyReplay}, for a construct whose result was another before clusterVersion. */
     default void denyReplayBefore(int clusterVersion, String construct) {
         denyReplay(construct);
+    }
+
+    /**
+     * Returns whether construct must give the result of cluster version 3, which only a replay below {@link
+     * #CORRECTED_CLUSTER_VERSION} does. A first execution below that version is corrected, and is therefore not replayed.
+     * A context without a cluster version leaves construct to the execution.
+     */
+    default boolean usesOldBehavior(String construct) {
+        denyReplay(construct);
+        return false;
     }
 
     /** Charges a replay for work of at most cost nanoseconds that is about to start. It throws past the budget. */
