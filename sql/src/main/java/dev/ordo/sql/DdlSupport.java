@@ -7,14 +7,12 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +73,20 @@ public interface DdlSupport {
             ExpressionKind kind,
             @Nullable SqlType targetType);
 
-    /** Runs action with the role and the search path under which the stored definition of object is bound. */
-    <T> T runAsOwner(Catalog catalog, SchemaObject object, Supplier<T> action);
+    /** Returns what the names in expression denote under searchPath, whatever the privileges are. */
+    ResolvedNames resolveExpressionNames(
+            Catalog catalog,
+            @Nullable Table table,
+            Expression expression,
+            ExpressionKind kind,
+            @Nullable SqlType targetType,
+            List<String> searchPath);
+
+    /** As {@link #resolveExpressionNames}, for query. */
+    ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath);
+
+    /** Returns the catalog as it is stored, in which the types of all objects have the current enum labels. */
+    Catalog loadCatalog();
 
     /** Binds query without running it. */
     QueryDescription describeQuery(Catalog catalog, Query query);

@@ -34,7 +34,8 @@ class ScriptedComparisonTest {
                 "query_forms",
                 "regular_expressions",
                 "triggers",
-                "deferrable_keys"
+                "deferrable_keys",
+                "stored_definitions"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

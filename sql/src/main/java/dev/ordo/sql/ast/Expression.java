@@ -127,7 +127,9 @@ public sealed interface Expression {
             @Nullable Expression upper) implements Expression {}
 
     /** {@code (operand).field}; a null {@code field} is {@code (operand).*}. */
-    record FieldSelection(Expression operand, @Nullable String field) implements Expression {}
+    record FieldSelection(
+            Expression operand, @Nullable String field, SourcePosition position, SourcePosition fieldPosition)
+            implements Expression {}
 
     /** {@code CAST(operand AS type)} or {@code operand::type}. */
     record Cast(Expression operand, TypeName type) implements Expression {}

@@ -311,4 +311,9 @@ public final class Catalog {
     public QualifiedName getQualifiedName(SchemaObject object) {
         return new QualifiedName(getSchema(object.schemaOid()).name(), object.name());
     }
+
+    /** Returns the search path of the expressions in the tables and routines of a schema, which no session affects. */
+    public List<String> getDefinitionSearchPath(int schemaOid) {
+        return List.of(getSchema(schemaOid).name(), "public");
+    }
 }

@@ -32,6 +32,11 @@ public final class CatalogEditor {
         return catalog;
     }
 
+    /** Returns the oids of the objects that have been added, replaced or removed so far. */
+    public List<Integer> getChangedOids() {
+        return List.copyOf(changedOids);
+    }
+
     /** Returns an unused oid. The next change stores the allocation. */
     public int allocateOid() {
         version = new CatalogVersion(version.digest(), Math.incrementExact(version.nextOid()), version.nextStorageId());

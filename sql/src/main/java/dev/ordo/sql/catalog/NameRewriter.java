@@ -25,6 +25,16 @@ import org.jspecify.annotations.Nullable;
  * @param nameMapper gives the name to write for an object
  */
 public record NameRewriter(Catalog catalog, List<String> searchPath, Function<SchemaObject, QualifiedName> nameMapper) {
+    /** Creates a rewriter from the names of {@code oldCatalog} to those of {@code catalog}. */
+    public static NameRewriter createForRenames(Catalog oldCatalog, Catalog catalog) {
+        return new NameRewriter(
+                oldCatalog,
+                List.of(),
+                object -> catalog.findObject(object.oid()) instanceof SchemaObject current
+                        ? catalog.getQualifiedName(current)
+                        : oldCatalog.getQualifiedName(object));
+    }
+
     /** Returns the enum types, functions and sequences that the stored {@code expression} names. */
     public static List<SchemaObject> findReferences(Catalog catalog, SourceExpression expression) {
         List<SchemaObject> references = new ArrayList<>();

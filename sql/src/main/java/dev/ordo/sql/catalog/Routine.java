@@ -61,6 +61,12 @@ public record Routine(
         return returnType.isSameAs(Types.TRIGGER);
     }
 
+    /** Returns whether the result or a parameter has the row type of {@code relationOid}. */
+    public boolean usesRowType(int relationOid) {
+        return returnRelationOid == relationOid
+                || parameters.stream().anyMatch(parameter -> parameter.relationOid() == relationOid);
+    }
+
     /** Returns the parameters that a call supplies. */
     public List<Parameter> getInputParameters() {
         return parameters.stream()

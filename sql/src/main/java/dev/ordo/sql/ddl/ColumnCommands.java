@@ -155,7 +155,7 @@ final class ColumnCommands {
 
     private void putDefault(Table table, Column column, @Nullable SourceExpression value) {
         SourceExpression stored =
-                value == null ? null : context.prepareForStorage(null, value, ExpressionKind.DEFAULT, column.type());
+                value == null ? null : context.prepareForStorage(table, value, ExpressionKind.DEFAULT, column.type());
         context.editor.put(table.withColumn(column.withDefault(stored, Identity.NONE)));
     }
 
@@ -176,7 +176,6 @@ final class ColumnCommands {
             new ConstraintCommands(context)
                     .addColumnConstraint(context.getTable(table.oid()), constraint, isUniform ? name : null);
         }
-        new ViewCommands(context).checkDependentViews(table);
     }
 
     /** Gives the existing rows a value in the last column of {@code newTable}. Returns whether all got the same one. */
@@ -223,7 +222,6 @@ final class ColumnCommands {
                 context.editor.put(view.withQueryText(renamer.rewriteQuery(view.queryText())));
             }
         }
-        new ViewCommands(context).checkDependentViews(table);
     }
 
     void setDefault(Table table, AlterTableAction.SetDefault action) {

@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.DdlSupport.RowExpression;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.SequenceOption;
 import dev.ordo.sql.ast.SourceExpression;
@@ -13,6 +14,7 @@ import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** ALTER COLUMN TYPE. It rewrites the table unless the new type stores every old value identically. */
@@ -66,19 +69,46 @@ final class ColumnTypeChange {
             });
         } else {
             context.editor.put(newTable);
+            revalidateExpressions(context, table, newTable);
         }
         changes.forEach(ColumnTypeChange::updateDependents);
     }
 
+    /** Rebuilds the indexes and repeats the checks whose expressions call other functions on the widened columns. */
+    private static void revalidateExpressions(DdlContext context, Table oldTable, Table newTable) {
+        Predicate<SourceExpression> hasChanged = expression -> {
+            ResolvedNames oldNames = StoredDefinition.createRowExpression(oldTable, expression)
+                    .resolveNames(context.getCatalog(), context.support);
+            ResolvedNames newNames = StoredDefinition.createRowExpression(newTable, expression)
+                    .resolveNames(context.getCatalog(), context.support);
+            return !oldNames.targets().equals(newNames.targets())
+                    || !oldNames.operators().equals(newNames.operators());
+        };
+        RowValidator validator = new RowValidator(context, newTable);
+        newTable.checks().stream()
+                .filter(check -> check.isValidated() && hasChanged.test(check.condition()))
+                .forEach(validator::requireCheck);
+        if (validator.hasRequirements()) {
+            validator.checkAllRows();
+        }
+        new TableStorage(context).rebuildIndexes(newTable, hasChanged);
+    }
+
     private RowExpression bindConversion() {
         SourceExpression source = action.conversion() != null
-                ? action.conversion()
+                ? new ExpressionQualifier(context, table.schemaOid(), table, ExpressionKind.CHECK, newType)
+                        .qualifyNames(action.conversion())
                 : Parser.parseExpression(Identifiers.quote(column.name()));
         return context.bind(table, source, ExpressionKind.CHECK, newType);
     }
 
     private boolean needsRewrite() {
-        return action.conversion() != null || !isWidening(column.type(), newType);
+        // The type of a clustered column decides whether the row's value holds the column too.
+        Index clustered = table.findClusteredIndex();
+        boolean changesLayout = clustered != null
+                && clustered.getColumnIds().contains(column.id())
+                && KeyCodec.isLossless(column.type()) != KeyCodec.isLossless(newType);
+        return action.conversion() != null || !isWidening(column.type(), newType) || changesLayout;
     }
 
     private void updateDependents() {

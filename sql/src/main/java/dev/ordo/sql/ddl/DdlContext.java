@@ -180,10 +180,20 @@ final class DdlContext {
 
     /** Checks {@code expression}, and returns it as stored: objects with their schema, columns without their table. */
     SourceExpression prepareForStorage(
-            @Nullable Table table, SourceExpression expression, ExpressionKind kind, @Nullable SqlType targetType) {
+            Table table, SourceExpression source, ExpressionKind kind, @Nullable SqlType targetType) {
+        return prepareForStorage(table.schemaOid(), table, source, kind, targetType);
+    }
+
+    /** As the other overload, for an expression of any object in the schema {@code schemaOid}. */
+    SourceExpression prepareForStorage(
+            int schemaOid,
+            @Nullable Table table,
+            SourceExpression source,
+            ExpressionKind kind,
+            @Nullable SqlType targetType) {
         ExpressionKind lenientKind = kind == ExpressionKind.IMMUTABLE ? ExpressionKind.CHECK : kind;
-        // The first binding reports errors at their positions in the statement.
-        bind(table, expression, lenientKind, targetType);
+        SourceExpression expression =
+                new ExpressionQualifier(this, schemaOid, table, lenientKind, targetType).qualifyNames(source);
         String text = expression.expression() instanceof Expression.Row
                 ? expression.text()
                 : TextEditor.removeOuterParentheses(expression.text());
@@ -194,10 +204,10 @@ final class DdlContext {
                         .getDateTimeLiterals());
         SourceExpression bare = Parser.parseExpression(literalEditor.getText());
         bind(table, bare, kind, targetType);
-        SourceExpression qualified = createQualifier().rewriteExpression(bare);
+
         return kind == ExpressionKind.TRIGGER_CONDITION
-                ? TriggerCommands.renameColumn(qualified, "", "")
-                : renameColumn(qualified, "", "");
+                ? TriggerCommands.renameColumn(bare, "", "")
+                : renameColumn(bare, "", "");
     }
 
     /** Replaces each of dateTimeLiterals by its value in this session, in a form that every session reads alike. */

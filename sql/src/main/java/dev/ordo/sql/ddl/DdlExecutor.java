@@ -29,7 +29,7 @@ public final class DdlExecutor {
 
     static String execute(DdlStatement statement, DdlContext context) {
         String commandTag = getCommandTag(statement);
-        StoredCallChecker storedCalls = new StoredCallChecker(context);
+        StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
         switch (statement) {
             case DdlStatement.CreateSchema create -> new SchemaCommands(context).createSchema(create);
             case DdlStatement.CreateExtension create -> new SchemaCommands(context).createExtension(create.name());
@@ -66,10 +66,9 @@ public final class DdlExecutor {
             case DdlStatement.FinishSchemaChange finish -> new SchemaChangeCommands(context).finish(finish.oid());
             case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
         }
-        if (statement instanceof DdlStatement.CreateFunction
-                || statement instanceof DdlStatement.Rename
-                || statement instanceof DdlStatement.ChangeSchema) {
-            storedCalls.checkNewNames();
+        guard.preserveDefinitions(statement);
+        if (statement instanceof DdlStatement.RenameEnumLabel rename) {
+            new EnumCommands(context).rebuildLabelIndexes(rename);
         }
         if (statement instanceof DdlStatement.Drop drop && drop.cascade()) {
             context.getCatalog().getObjects(Table.class).forEach(EscrowCommands::checkColumns);

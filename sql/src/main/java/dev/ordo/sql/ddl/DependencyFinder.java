@@ -76,11 +76,10 @@ final class DependencyFinder {
                 view.dependencies().stream().anyMatch(dependency -> dependency.oid() == object.oid())
                         || view.columns().stream().anyMatch(column -> usesType(column.type(), object));
             case Routine routine ->
-                routine.returnRelationOid() == object.oid()
+                routine.usesRowType(object.oid())
                         || usesType(routine.returnType(), object)
                         || routine.parameters().stream()
                                 .anyMatch(parameter -> usesType(parameter.type(), object)
-                                        || parameter.relationOid() == object.oid()
                                         || refersTo(null, parameter.defaultValue(), object));
             default -> false;
         };

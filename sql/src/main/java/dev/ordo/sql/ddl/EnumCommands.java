@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.ObjectHeader;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** CREATE TYPE AS ENUM and ALTER TYPE. Rows store a label's sort key, so no change rewrites them. */
 final class EnumCommands {
@@ -136,6 +138,27 @@ final class EnumCommands {
         }
         labels.set(index, new EnumLabel(statement.newLabel(), labels.get(index).sortKey()));
         context.editor.put(new EnumDefinition(definition.header(), definition.arrayOid(), List.copyOf(labels)));
+    }
+
+    /** Rebuilds the indexes whose entries may depend on the label that statement has renamed. */
+    void rebuildLabelIndexes(DdlStatement.RenameEnumLabel statement) {
+        int enumOid = getOwnedEnum(statement.name()).oid();
+        Catalog catalog = context.support.loadCatalog();
+        for (Table table : catalog.getObjects(Table.class)) {
+            Predicate<SourceExpression> readsLabels =
+                    expression -> StoredDefinition.createRowExpression(table, expression)
+                            .resolveNames(catalog, context.support)
+                            .castEnumOids()
+                            .contains(enumOid);
+            for (Column column : table.columns()) {
+                if (column.generation() != null && readsLabels.test(column.generation())) {
+                    throw SqlException.unsupported(
+                            "renaming an enum label while the generated column \"%s\" of \"%s\" depends on its spelling"
+                                    .formatted(column.name(), table.name()));
+                }
+            }
+            new TableStorage(context).rebuildIndexes(table, readsLabels);
+        }
     }
 
     /** Renames the label where it is the whole default or missing value of a column, and refuses other uses. */

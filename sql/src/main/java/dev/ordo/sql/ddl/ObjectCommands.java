@@ -57,9 +57,6 @@ final class ObjectCommands {
             case SchemaObject object -> {
                 move(object, oldCatalog.getSchema(object.schemaOid()), newName);
                 updateStoredNames(oldCatalog);
-                if (object instanceof Relation relation) {
-                    new ViewCommands(context).checkDependentViews(relation);
-                }
             }
             case null, default -> {}
         }
@@ -119,10 +116,7 @@ final class ObjectCommands {
     /** Rewrites all stored SQL, whose names are those of {@code oldCatalog}, with the current names. */
     private void updateStoredNames(Catalog oldCatalog) {
         Catalog catalog = context.getCatalog();
-        NameRewriter rewriter = new NameRewriter(
-                oldCatalog,
-                List.of(),
-                object -> catalog.getQualifiedName(catalog.getObject(object.oid(), SchemaObject.class)));
+        NameRewriter rewriter = NameRewriter.createForRenames(oldCatalog, catalog);
         for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
             SchemaObject rewritten = switch (object) {
                 case Table table ->

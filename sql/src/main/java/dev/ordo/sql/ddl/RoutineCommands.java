@@ -34,7 +34,7 @@ final class RoutineCommands {
 
     void createRoutine(DdlStatement.CreateFunction statement) {
         Schema schema = context.getCreationSchema(statement.name());
-        List<Routine.Parameter> parameters = createParameters(statement.parameters(), statement.isProcedure());
+        List<Routine.Parameter> parameters = createParameters(schema, statement.parameters(), statement.isProcedure());
         Relation returnRelation = findRowType(statement.returnType());
         Routine routine = new Routine(
                 context.createHeader(schema, statement.name().name())
@@ -82,7 +82,7 @@ final class RoutineCommands {
     }
 
     private List<Routine.Parameter> createParameters(
-            List<DdlStatement.FunctionParameter> definitions, boolean isProcedure) {
+            Schema schema, List<DdlStatement.FunctionParameter> definitions, boolean isProcedure) {
         if (definitions.size() > MAX_PARAMETER_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_ARGUMENTS,
@@ -126,7 +126,7 @@ final class RoutineCommands {
                     type,
                     defaultValue == null
                             ? null
-                            : context.prepareForStorage(null, defaultValue, ExpressionKind.DEFAULT, type),
+                            : context.prepareForStorage(schema.oid(), null, defaultValue, ExpressionKind.DEFAULT, type),
                     relation == null ? 0 : relation.oid()));
         }
         return List.copyOf(parameters);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
-    private static final int LAST_ACTION_RANK = 4;
+    private static final int LAST_ACTION_RANK = 5;
 
     private final DdlContext context;
     private final ColumnCommands columns;
@@ -125,11 +125,25 @@ final class TableCommands {
         }
         Table oldTable = context.getTableForChange(statement.name());
         int tableOid = oldTable.oid();
+        if (statement.actions().stream()
+                .anyMatch(action ->
+                        action instanceof AlterTableAction.DropColumn || action instanceof AlterTableAction.SetType)) {
+            new ViewCommands(context).refreshDependencies(oldTable);
+        }
+        Set<String> conversionInputs = new HashSet<>();
+        for (AlterTableAction action : statement.actions()) {
+            if (action instanceof AlterTableAction.SetType set && set.conversion() != null) {
+                DdlContext.getColumnNames(set.conversion()).stream()
+                        .filter(name -> !name.equals(set.column()))
+                        .forEach(conversionInputs::add);
+            }
+        }
+
         // As in PostgreSQL, drops come first, then type changes, and new constraints can use new columns.
         for (int rank = 0; rank <= LAST_ACTION_RANK; rank++) {
             List<ColumnTypeChange> typeChanges = new ArrayList<>();
             for (AlterTableAction action : statement.actions()) {
-                if (getActionRank(action, oldTable) == rank) {
+                if (getActionRank(action, oldTable, conversionInputs) == rank) {
                     applyAction(context.getTable(tableOid), action, typeChanges);
                 }
             }
@@ -141,17 +155,19 @@ final class TableCommands {
         EscrowCommands.reportBounds(context, context.getTable(tableOid), statement.actions());
     }
 
-    private static int getActionRank(AlterTableAction action, Table oldTable) {
+    /** @param conversionInputs the columns that a USING clause reads, which are dropped only after it has run */
+    private static int getActionRank(AlterTableAction action, Table oldTable, Set<String> conversionInputs) {
         return switch (action) {
+            case AlterTableAction.DropColumn drop when conversionInputs.contains(drop.column()) -> 2;
             case AlterTableAction.DropColumn _, AlterTableAction.DropConstraint _, AlterTableAction.DropIdentity _ -> 0;
             case AlterTableAction.SetDefault set
             when set.value() == null && oldTable.findColumn(set.column()) != null -> 0;
             case AlterTableAction.SetNotNull set when !set.notNull() && oldTable.findColumn(set.column()) != null -> 0;
             case AlterTableAction.SetExpression set when set.value() == null -> 0;
             case AlterTableAction.SetType _ -> 1;
-            case AlterTableAction.AddColumn _ -> 2;
+            case AlterTableAction.AddColumn _ -> 3;
             case AlterTableAction.AddConstraint _, AlterTableAction.ValidateConstraint _ -> LAST_ACTION_RANK;
-            default -> 3;
+            default -> 4;
         };
     }
 

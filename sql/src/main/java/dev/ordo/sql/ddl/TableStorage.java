@@ -1,10 +1,12 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,26 @@ final class TableStorage {
         Consumer<@Nullable Object[]> writer = context.support.openRowWriter(context.getCatalog(), enforced);
         context.support.scanRows(oldCatalog, table, row -> writer.accept(rowMapper.apply(row)));
         deleteStorage(table);
+    }
+
+    /** Builds each index of {@code table} again that has an expression for which {@code isOutdated} is true. */
+    void rebuildIndexes(Table table, Predicate<SourceExpression> isOutdated) {
+        Predicate<Index> needsRebuild = index -> index.getExpressions().stream().anyMatch(isOutdated);
+        if (table.indexes().stream().noneMatch(needsRebuild)) {
+            return;
+        }
+        for (Index index :
+                new SchemaChangeCommands(context).requireNoChange(table).indexes()) {
+            if (needsRebuild.test(index)) {
+                Index rebuilt = index.withStorage(context.editor.allocateStorageId());
+                Table newTable =
+                        context.support.loadCatalog().getTable(table.oid()).withMember(rebuilt);
+                context.editor.put(newTable);
+                context.support.backfillIndex(
+                        context.support.loadCatalog(), newTable, rebuilt, null, Integer.MAX_VALUE);
+                context.support.deleteStorage(index.storageId());
+            }
+        }
     }
 
     Table allocateStorage(Table table) {

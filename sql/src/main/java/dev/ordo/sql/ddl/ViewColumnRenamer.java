@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Renames a column of {@code table} in the query of a view that reads it. It rewrites only the
- * references whose meaning the syntax alone settles; the caller binds the result to detect the others.
+ * references whose meaning the syntax alone settles; {@link StoredDefinitionGuard} handles the others.
  */
 record ViewColumnRenamer(QualifiedName table, String name, String newName) {
     String rewriteQuery(String queryText) {

@@ -1,6 +1,7 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport.QueryDescription;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
@@ -12,6 +13,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ObjectHeader;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
@@ -22,7 +24,6 @@ import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +61,7 @@ final class ViewCommands {
         QueryDescription description = describe(query);
         List<Column> columns = createColumns(description, statement.columnNames());
         String storedText = context.createQualifier().rewriteQuery(expandNames(statement.queryText(), description));
-        List<View.Dependency> dependencies = getDependencies(describe(Parser.parseQuery(storedText)));
+        List<View.Dependency> dependencies = resolveNames(storedText).dependencies();
         Relation existing = context.getCatalog().findRelation(new QualifiedName(schema.name(), name), List.of());
         ObjectHeader header;
         if (statement.orReplace() && existing != null) {
@@ -72,7 +73,6 @@ final class ViewCommands {
         }
         View view = new View(header, columns, storedText, context.searchPath, dependencies);
         context.editor.put(view);
-        checkDependentViews(view);
     }
 
     /** Binds a query whose source positions do not refer to the statement's text. */
@@ -84,11 +84,13 @@ final class ViewCommands {
         }
     }
 
-    private static List<View.Dependency> getDependencies(QueryDescription description) {
-        return description.dependencies().stream()
-                .distinct()
-                .sorted(Comparator.comparingInt(View.Dependency::oid).thenComparingInt(View.Dependency::columnId))
-                .toList();
+    private ResolvedNames resolveNames(String queryText) {
+        try {
+            return context.support.resolveQueryNames(
+                    context.getCatalog(), Parser.parseQuery(queryText), context.searchPath);
+        } catch (SqlException e) {
+            throw e.withPosition(0);
+        }
     }
 
     /** Replaces each star with its columns, normalizes the literals, and adds the schema to each relation. */
@@ -98,6 +100,7 @@ final class ViewCommands {
         }
         Catalog catalog = context.getCatalog();
         TextEditor editor = new TextEditor(queryText);
+        DefinitionRewriter.qualifyNames(editor, resolveNames(queryText), catalog);
         context.normalizeLiterals(editor, description.dateTimeLiterals());
         description
                 .starExpansions()
@@ -140,34 +143,26 @@ final class ViewCommands {
         return false;
     }
 
-    /** Checks that the views on {@code relation} still read the same columns after a change to it. */
-    void checkDependentViews(Relation relation) {
-        for (View view : context.getCatalog().getObjects(View.class)) {
-            if (view.dependencies().stream().noneMatch(dependency -> dependency.oid() == relation.oid())) {
-                continue;
-            }
-            String detail = "The view would read other columns.";
-            try {
-                if (getColumnDependencies(getDependencies(context.support.runAsOwner(
-                                context.getCatalog(), view, () -> describe(Parser.parseQuery(view.queryText())))))
-                        .equals(getColumnDependencies(view.dependencies()))) {
-                    continue;
+    /** Recomputes which columns of table the views read. Earlier releases stored all for a whole row, and none for a field. */
+    void refreshDependencies(Table table) {
+        Catalog catalog = context.getCatalog();
+        for (View view : catalog.getObjects(View.class)) {
+            if (view.dependencies().stream()
+                    .anyMatch(dependency -> dependency.oid() == table.oid()
+                            || (catalog.findObject(dependency.oid()) instanceof Routine routine
+                                    && routine.usesRowType(table.oid())))) {
+                try {
+                    List<View.Dependency> dependencies = context.support
+                            .resolveQueryNames(catalog, Parser.parseQuery(view.queryText()), view.searchPath())
+                            .dependencies();
+                    if (!dependencies.equals(view.dependencies())) {
+                        context.editor.put(new View(
+                                view.header(), view.columns(), view.queryText(), view.searchPath(), dependencies));
+                    }
+                } catch (SqlException e) {
+                    DefinitionRewriter.requireBindingError(e);
                 }
-            } catch (SqlException e) {
-                detail = "The view would fail: " + e.getMessage() + ".";
             }
-            throw SqlException.unsupported("this change to \"%s\" while view \"%s\" depends on it"
-                            .formatted(relation.name(), view.name()))
-                    .withDetail(detail)
-                    .withHint("Drop the view, make the change and create the view again, in one transaction.");
         }
-    }
-
-    /** Returns the table columns in {@code dependencies}. */
-    private List<View.Dependency> getColumnDependencies(List<View.Dependency> dependencies) {
-        return dependencies.stream()
-                .filter(dependency -> dependency.columnId() != 0
-                        && context.getCatalog().findObject(dependency.oid()) instanceof Table)
-                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package dev.ordo.sql.engine;
 
 import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.Expression;
@@ -9,9 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
-import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
@@ -71,11 +70,27 @@ final class DdlServices implements DdlSupport {
     }
 
     @Override
-    public <T> T runAsOwner(Catalog catalog, SchemaObject object, Supplier<T> action) {
-        List<String> searchPath = object instanceof View view
-                ? view.searchPath()
-                : List.of(catalog.getSchema(object.schemaOid()).name(), "public");
-        return execution.runAs(catalog.getRole(object.header().ownerOid()).name(), searchPath, true, action);
+    public ResolvedNames resolveExpressionNames(
+            Catalog catalog,
+            @Nullable Table table,
+            Expression expression,
+            ExpressionKind kind,
+            @Nullable SqlType targetType,
+            List<String> searchPath) {
+        return TableCompiler.resolveNames(
+                getEnvironment(catalog), table, expression, kind, targetType, searchPath, execution);
+    }
+
+    @Override
+    public ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath) {
+        return execution.runAs(
+                null, searchPath, true, () -> createPlanner(catalog).resolveNames(query));
+    }
+
+    @Override
+    public Catalog loadCatalog() {
+        execution.reloadCatalog();
+        return execution.getCatalog();
     }
 
     @Override

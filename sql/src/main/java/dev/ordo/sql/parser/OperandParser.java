@@ -35,13 +35,13 @@ final class OperandParser {
                 SourcePosition position = tokens.getPosition();
                 yield new Expression.StringLiteral(tokens.next().text(), position);
             }
-            case PARAMETER -> parseIndirection(expressions.parseParameter());
+            case PARAMETER -> parseIndirection(tokens.getPosition(), expressions.parseParameter());
             case WORD -> {
                 Expression special = parseKeywordOperand();
                 yield special != null ? special : parseNamedOperand();
             }
             case QUOTED_IDENTIFIER -> parseNamedOperand();
-            default -> parseIndirection(parseParenthesized());
+            default -> parseIndirection(tokens.getPosition(), parseParenthesized());
         };
     }
 
@@ -53,12 +53,14 @@ final class OperandParser {
         return fields.size() == 1 ? fields.getFirst() : new Expression.Row(fields);
     }
 
-    private Expression parseIndirection(Expression operand) {
+    private Expression parseIndirection(SourcePosition position, Expression operand) {
         Expression result = operand;
         while (tokens.isAt("[") || tokens.isAt(".")) {
             tokens.addParentNode();
             if (tokens.accept(".")) {
-                result = new Expression.FieldSelection(result, tokens.accept("*") ? null : tokens.expectLabel());
+                SourcePosition fieldPosition = tokens.getPosition();
+                result = new Expression.FieldSelection(
+                        result, tokens.accept("*") ? null : tokens.expectLabel(), position, fieldPosition);
                 continue;
             }
             tokens.expect("[");
@@ -156,10 +158,11 @@ final class OperandParser {
         }
         String column = parts.removeLast();
         if (parts.isEmpty()) {
-            return parseIndirection(new Expression.ColumnReference(null, null, column, position));
+            return parseIndirection(position, new Expression.ColumnReference(null, null, column, position));
         }
         QualifiedName table = TokenStream.toQualifiedName(parts, position);
-        return parseIndirection(new Expression.ColumnReference(table.schema(), table.name(), column, position));
+        return parseIndirection(
+                position, new Expression.ColumnReference(table.schema(), table.name(), column, position));
     }
 
     private Expression parseTypedLiteral() {

@@ -334,6 +334,6 @@ final class QueryParser {
         boolean hasAlias = tokens.accept("as")
                 || next.kind() == Token.Kind.QUOTED_IDENTIFIER
                 || (next.kind() == Token.Kind.WORD && !NON_ALIAS_KEYWORDS.contains(next.text()));
-        return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null);
+        return new SelectItem(expression, hasAlias ? tokens.expectLabel() : null, new SourcePosition(next.start()));
     }
 }

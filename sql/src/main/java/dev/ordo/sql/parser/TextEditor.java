@@ -49,15 +49,34 @@ public final class TextEditor {
 
     /** Replaces the dotted name, such as {@code a.b} or {@code a.*}, that starts at {@code position}. */
     public void replaceName(SourcePosition position, String text) {
-        int index = tokenIndexesByOffset.getOrDefault(position.offset(), -1);
-        if (index < 0) {
+        replacementsByOffset.put(
+                position.offset(),
+                new Replacement(tokens.get(findNameEnd(position) - 1).end(), text));
+    }
+
+    /** Returns the index of the token at {@code position}. */
+    public int getTokenIndex(SourcePosition position) {
+        Integer index = tokenIndexesByOffset.get(position.offset());
+        if (index == null) {
             throw new IllegalArgumentException("no token starts at offset=" + position.offset());
         }
-        while (tokens.get(index + 1).is(".")) {
+        return index;
+    }
+
+    /** Returns the index of the token after the dotted name that starts at {@code position}. */
+    public int findNameEnd(SourcePosition position) {
+        int index = getTokenIndex(position) + 1;
+        while (tokens.get(index).is(".")) {
             index += 2;
         }
+        return index;
+    }
+
+    /** Replaces the tokens from {@code startIndex}, which is positive, up to {@code endIndex}. The range may be empty. */
+    public void replaceTokens(int startIndex, int endIndex, String text) {
         replacementsByOffset.put(
-                position.offset(), new Replacement(tokens.get(index).end(), text));
+                tokens.get(startIndex - 1).end(),
+                new Replacement(tokens.get(endIndex - 1).end(), " " + text));
     }
 
     /** Returns the text with all replacements. */
@@ -66,7 +85,9 @@ public final class TextEditor {
         int offset = 0;
         for (Map.Entry<Integer, Replacement> entry : replacementsByOffset.entrySet()) {
             text.append(source, offset, entry.getKey());
-            if (!text.isEmpty() && Character.isLetterOrDigit(text.charAt(text.length() - 1))) {
+            if (!text.isEmpty()
+                    && !entry.getValue().text().startsWith(" ")
+                    && Character.isLetterOrDigit(text.charAt(text.length() - 1))) {
                 text.append(' '); // SELECT*FROM
             }
             text.append(entry.getValue().text());

@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -99,6 +100,7 @@ final class Binder {
     private int stepCount;
     private int definitionNesting;
     private @Nullable String deniedConstruct;
+    private @Nullable NameRecorder nameRecorder;
 
     Binder(
             Environment environment,
@@ -112,6 +114,19 @@ final class Binder {
         this.searchPath = searchPath;
         this.parameterTypes = new ArrayList<>(parameterTypes);
         this.variables = variables;
+    }
+
+    /** Makes this binder record what names denote. It then checks no privileges, so what it binds must never run. */
+    NameRecorder startRecordingNames() {
+        Role role = access.getRole();
+        access = new AccessControl(catalog, new Role(role.oid(), role.name(), true, false, false, null, List.of()));
+        nameRecorder = new NameRecorder(this);
+        return nameRecorder;
+    }
+
+    /** Returns the recorder of the text being bound, if its names are recorded. */
+    Optional<NameRecorder> findNameRecorder() {
+        return isInStatementText() ? Optional.ofNullable(nameRecorder) : Optional.empty();
     }
 
     /** Allocates count consecutive slots that are not yet referenced, and returns the first. */
@@ -238,7 +253,9 @@ final class Binder {
         AccessControl outerAccess = access;
         List<String> outerSearchPath = searchPath;
         Variables outerVariables = variables;
-        access = new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
+        if (nameRecorder == null) {
+            access = new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
+        }
         searchPath = definitionSearchPath;
         variables = null;
         definitionNesting++;
@@ -264,6 +281,7 @@ final class Binder {
     /** Records that the statement reads column, and returns its value. */
     Scalar readColumn(NamedValue column) {
         column.value().collectSlots(referencedSlots);
+        findNameRecorder().ifPresent(recorder -> recorder.recordColumn(column));
         if (column.tableOid() != 0) {
             addDependency(column.tableOid(), column.columnId());
         }

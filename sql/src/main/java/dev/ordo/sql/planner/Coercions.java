@@ -90,6 +90,7 @@ final class Coercions {
             return coerceFields(value, target, context);
         }
         Cast cast = Casts.resolve(source, target, context);
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordCast(source, target));
         if (value instanceof Scalar.Constant constant) {
             SourcePosition position = literalPositions.get(constant);
             if (position != null
@@ -98,6 +99,11 @@ final class Coercions {
                 dateTimeLiterals.put(position.offset(), target.withoutModifier());
             }
             Scalar folded = foldCast(constant, target, cast);
+            if (position != null && folded instanceof Scalar.Constant literal) {
+                binder.findNameRecorder()
+                        .ifPresent(recorder ->
+                                recorder.recordLiteral(position, target, requireNonNull(literal.getValue())));
+            }
             if (folded != null) {
                 return folded;
             }
@@ -387,6 +393,7 @@ final class Coercions {
     Call createOperator(String symbol, Scalar left, Scalar right) {
         ResolvedFunction function =
                 binder.environment.getFunctions().resolveOperator(symbol, left.getType(), right.getType());
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordOperator(symbol, function));
         return new Call(function, coerceArguments(function, List.of(left, right)));
     }
 

@@ -6,10 +6,10 @@ import dev.ordo.sql.ast.SelectItem;
 import org.jspecify.annotations.Nullable;
 
 /** Names the result columns that have no alias, as PostgreSQL does. */
-final class ColumnNames {
+public final class ColumnNames {
     private ColumnNames() {}
 
-    static String deriveName(Expression expression) {
+    public static String deriveName(Expression expression) {
         String name = findStrongName(expression);
         if (name != null) {
             return name;

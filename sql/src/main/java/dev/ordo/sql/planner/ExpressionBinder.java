@@ -141,7 +141,7 @@ final class ExpressionBinder {
             case Expression.FieldSelection selection ->
                 selection.field() == null
                         ? bind(selection.operand())
-                        : selectField(bind(selection.operand()), selection.field());
+                        : selectField(bindRecord(selection), selection.field());
             case Expression.Cast cast -> bindCast(cast);
             case Expression.Case choice ->
                 choice.operand() == null
@@ -241,12 +241,14 @@ final class ExpressionBinder {
 
     private Scalar bindWholeRow(Scope.RangeVariable relation) {
         binder.denyReplay("a whole-row reference");
-        relation.columns().forEach(binder::readColumn);
         if (relation.isScalar()) {
-            return relation.columns().getFirst().value();
+            return binder.readColumn(relation.columns().getFirst());
         }
+        // A view of the whole row depends on no particular column.
+        relation.columns().forEach(column -> column.value().collectSlots(binder.referencedSlots));
         // Column aliases do not rename the fields of a table's row type.
         Scalar row = createRow(relation.table() != null ? relation.table().columns : relation.columns());
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordWholeRow(relation, row.getType()));
         if (!relation.isNullable()) {
             return toRecordValue(row);
         }
@@ -296,7 +298,7 @@ final class ExpressionBinder {
             if (expression instanceof Expression.Star star) {
                 columns.addAll(expandStar(star));
             } else if (expression instanceof Expression.FieldSelection selection && selection.field() == null) {
-                columns.addAll(expandRecord(bind(selection.operand())));
+                columns.addAll(expandRecord(bindRecord(selection)));
             } else {
                 Scalar value = bind(expression);
                 NamedValue origin =
@@ -354,6 +356,12 @@ final class ExpressionBinder {
                 .toList();
     }
 
+    private Scalar bindRecord(Expression.FieldSelection selection) {
+        Scalar record = bind(selection.operand());
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordFieldSelection(selection, record.getType()));
+        return record;
+    }
+
     private static Scalar selectField(Scalar record, String fieldName) {
         NamedValue field = Scope.findColumn(expandRecord(record), Expression.ColumnReference.of(fieldName));
         if (field == null) {
@@ -376,8 +384,9 @@ final class ExpressionBinder {
             binder.addDependency(relation.oid(), 0);
             relation.columns().forEach(column -> binder.addDependency(relation.oid(), column.id()));
             binder.isImmutable = false;
-            return toRecordValue(
-                    coercions.coerceRow(bind(cast.operand()), RoutineBody.getRowType(relation), CastContext.EXPLICIT));
+            SqlType rowType = RoutineBody.getRowType(relation);
+            binder.findNameRecorder().ifPresent(recorder -> recorder.recordRowCast(cast.type(), rowType, relation));
+            return toRecordValue(coercions.coerceRow(bind(cast.operand()), rowType, CastContext.EXPLICIT));
         }
         SqlType type = binder.resolveType(cast.type());
         if (cast.operand() instanceof Expression.ArrayConstructor array && type.isArray()) {

@@ -79,7 +79,7 @@ final class FromBinder {
     }
 
     private BoundFrom bindItem(FromItem item, Scope lateralScope) {
-        return binder.descend(1, () -> switch (item) {
+        BoundFrom bound = binder.descend(1, () -> switch (item) {
             case FromItem.Relation relation -> bindRelation(relation);
             case FromItem.Subquery subquery ->
                 bindDerived(
@@ -90,6 +90,8 @@ final class FromBinder {
             case FromItem.Function function -> bindFunction(function, lateralScope);
             case FromItem.Join join -> bindJoin(join, lateralScope);
         });
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordFromItem(item, bound.columns));
+        return bound;
     }
 
     private BoundFrom bindRelation(FromItem.Relation item) {
@@ -116,6 +118,7 @@ final class FromBinder {
         Relation relation = binder.catalog.getRelation(name, binder.searchPath);
         binder.access.checkPrivilege(relation, Privilege.SELECT);
         binder.addDependency(relation.oid(), 0);
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordRowSource(item, name, item.alias(), relation));
         if (binder.isInStatementText()) {
             binder.relationOids.put(name.position().offset(), relation.oid());
         }
@@ -262,7 +265,16 @@ final class FromBinder {
                             ? ExpressionBinder.expandRecord(result.value())
                             : List.of(result));
         }
-        if (routine != null && binder.catalog.findObject(routine.returnRelationOid()) instanceof Relation rowType) {
+        int rowTypeOid = routine != null
+                ? routine.returnRelationOid()
+                : binder.findNameRecorder()
+                        .filter(_ -> values.size() == 1)
+                        .map(recorder ->
+                                recorder.findRowTypeOid(values.getFirst().getType()))
+                        .orElse(0);
+        if (binder.catalog.findObject(rowTypeOid) instanceof Relation rowType) {
+            binder.findNameRecorder()
+                    .ifPresent(recorder -> recorder.recordRowSource(item, call.name(), alias, rowType));
             // A view depends on the columns of the row type that it reads.
             for (int i = 0; i < columns.size(); i++) {
                 columns.set(

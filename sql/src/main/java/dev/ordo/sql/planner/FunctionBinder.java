@@ -239,6 +239,7 @@ final class FunctionBinder {
             }
         }
         ResolvedFunction function = resolveOverload(arguments, argumentNames);
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordCall(call.name(), function, argumentNames));
         List<Scalar> coerced = coercions.coerceArguments(function, arguments);
         if (!(function.body() instanceof RoutineBody body)) {
             binder.isWriting |= StatefulFunctions.isWriting(name);
@@ -437,7 +438,7 @@ final class FunctionBinder {
                         requireNonNull(parameter.defaultValue()).expression();
                 Scalar value = binder.bindDefinition(
                         routine,
-                        List.of(binder.catalog.getSchema(routine.schemaOid()).name(), "public"),
+                        binder.catalog.getDefinitionSearchPath(routine.schemaOid()),
                         () -> new ExpressionBinder(binder, Scope.EMPTY, "DEFAULT").bind(defaultValue));
                 values.add(coercions.toArgument(value, parameter.type(), "DEFAULT"));
             }

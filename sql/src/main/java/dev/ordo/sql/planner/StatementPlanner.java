@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
@@ -186,6 +187,15 @@ public final class StatementPlanner {
                 binder.relationOids,
                 binder.starExpansions,
                 binder.coercions.dateTimeLiterals);
+    }
+
+    /** Returns what the names in query denote, whatever the privileges are. */
+    public ResolvedNames resolveNames(Query query) {
+        NameRecorder recorder = binder.startRecordingNames();
+        return recorder.createResult(binder.queries
+                .bindQuery(query, Scope.EMPTY)
+                .resolveUnknowns(binder)
+                .columns());
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */

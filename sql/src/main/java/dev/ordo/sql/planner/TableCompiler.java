@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
@@ -96,15 +97,42 @@ public final class TableCompiler {
             DdlSupport.ExpressionKind kind,
             @Nullable SqlType targetType,
             Execution execution) {
-        Catalog catalog = environment.getCatalog();
         Binder binder = new Binder(
                 environment,
-                catalog.getRole(execution.getRoleName()),
-                table == null ? execution.getExpandedSearchPath() : getSearchPath(catalog, table),
+                environment.getCatalog().getRole(execution.getRoleName()),
+                table == null ? execution.getExpandedSearchPath() : getSearchPath(environment.getCatalog(), table),
                 List.of(),
-                table != null && kind == DdlSupport.ExpressionKind.TRIGGER_CONDITION
-                        ? TriggerCompiler.createVariables(table)
-                        : null);
+                null);
+        Scalar value = bindDefinitionExpression(binder, table, expression, kind, targetType);
+        return new BoundExpression(
+                value, List.copyOf(binder.dependencies), binder.coercions.dateTimeLiterals, execution);
+    }
+
+    /** As {@link DdlSupport#resolveExpressionNames}. */
+    public static ResolvedNames resolveNames(
+            Environment environment,
+            @Nullable Table table,
+            Expression expression,
+            DdlSupport.ExpressionKind kind,
+            @Nullable SqlType targetType,
+            List<String> searchPath,
+            Execution execution) {
+        Binder binder = new Binder(
+                environment, environment.getCatalog().getRole(execution.getRoleName()), searchPath, List.of(), null);
+        NameRecorder recorder = binder.startRecordingNames();
+        bindDefinitionExpression(binder, table, expression, kind, targetType);
+        return recorder.createResult(List.of());
+    }
+
+    private static Scalar bindDefinitionExpression(
+            Binder binder,
+            @Nullable Table table,
+            Expression expression,
+            DdlSupport.ExpressionKind kind,
+            @Nullable SqlType targetType) {
+        if (table != null && kind == DdlSupport.ExpressionKind.TRIGGER_CONDITION) {
+            binder.variables = TriggerCompiler.createVariables(table);
+        }
         Scope scope = table == null || kind == DdlSupport.ExpressionKind.DEFAULT || binder.variables != null
                 ? Scope.EMPTY
                 : createScope(new Source.TableRows(table, table.name(), binder));
@@ -122,8 +150,7 @@ public final class TableCompiler {
                     SqlState.INVALID_OBJECT_DEFINITION,
                     "functions in an index or generation expression must be marked IMMUTABLE");
         }
-        return new BoundExpression(
-                value, List.copyOf(binder.dependencies), binder.coercions.dateTimeLiterals, execution);
+        return value;
     }
 
     private record BoundExpression(
@@ -210,6 +237,6 @@ public final class TableCompiler {
 
     /** Returns the search path of the expressions in table, which must not depend on a session. */
     static List<String> getSearchPath(Catalog catalog, Table table) {
-        return List.of(catalog.getSchema(table.schemaOid()).name(), "public");
+        return catalog.getDefinitionSearchPath(table.schemaOid());
     }
 }

@@ -164,11 +164,11 @@ class SchemaChangeTest {
     }
 
     @Test
-    void refusesChangesThatWouldRebindView() {
+    void keepsTheMeaningOfAViewAcrossChanges() {
         database.execute("CREATE VIEW v AS SELECT id, label FROM t, (VALUES ('x')) AS labels (label)");
 
-        assertThat(getErrorCode("ALTER TABLE t ADD label text")).isEqualTo("0A000");
-        assertThat(getErrorCode("ALTER TABLE t RENAME id TO number")).isEqualTo("0A000");
+        database.executeScript("ALTER TABLE t ADD label text; ALTER TABLE t RENAME id TO number");
+
         assertThat(database.query("SELECT * FROM v WHERE id = 1")).containsExactly("1|x");
     }
 

@@ -1,0 +1,150 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourcePosition;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.ConstantContext;
+import dev.ordo.sql.parser.Identifiers;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.parser.Token;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.Types;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites a definition of oldCatalog so that it means the same under catalog.  */
+record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catalog catalog, DdlSupport support) {
+    /** The names that start special syntax, unless they have a schema. */
+    private static final Set<String> SPECIAL_CALL_NAMES =
+            Set.of("extract", "position", "substring", "overlay", "overlaps");
+
+    /** The SQLSTATE classes of errors that say nothing about a text, such as a cancellation or a lack of memory. */
+    private static final Set<String> TRANSIENT_ERROR_CLASSES = Set.of("40", "53", "57", "58", "XX");
+
+    /** Throws error unless the text that was being bound has caused it. */
+    static void requireBindingError(SqlException error) {
+        if (TRANSIENT_ERROR_CLASSES.contains(error.code().substring(0, 2))) {
+            throw error;
+        }
+    }
+
+    /** Gives the functions, row types, regclass values and enum labels of names their full names in catalog. */
+    static void qualifyNames(TextEditor editor, ResolvedNames names, Catalog catalog) {
+        for (ResolvedNames.CallTarget call : names.calls()) {
+            QualifiedName name = call.name();
+            if (!isPlainCall(editor, name)) {
+                continue;
+            }
+            if (catalog.findObject(call.routineOid()) instanceof Routine routine) {
+                editor.replaceName(name.position(), Identifiers.quote(catalog.getQualifiedName(routine)));
+            } else if (catalog.getObjects(Routine.class).stream()
+                    .anyMatch(routine -> routine.name().equals(name.name()))) {
+                editor.replaceName(name.position(), Identifiers.quote(new QualifiedName("pg_catalog", name.name())));
+            }
+        }
+        names.rowTypeOids().forEach((offset, oid) -> {
+            if (catalog.findObject(oid) instanceof Relation relation) {
+                editor.replaceName(new SourcePosition(offset), Identifiers.quote(catalog.getQualifiedName(relation)));
+            }
+        });
+        for (Token token : editor.getTokens()) {
+            ResolvedNames.Literal literal = names.objectLiterals().get(token.start());
+            String text = literal == null ? null : formatLiteral(literal, catalog);
+            if (text != null) {
+                editor.replaceToken(token, Identifiers.quoteLiteral(text));
+            }
+        }
+    }
+
+    private static boolean isPlainCall(TextEditor editor, QualifiedName name) {
+        int index = editor.getTokenIndex(name.position());
+        return name.schema() != null
+                || (editor.getTokens().get(index).text().equals(name.name())
+                        && editor.getTokens().get(index + 1).is("(")
+                        && !SPECIAL_CALL_NAMES.contains(name.name()));
+    }
+
+    private static @Nullable String formatLiteral(ResolvedNames.Literal literal, Catalog catalog) {
+        if (literal.type().isSameAs(Types.REGCLASS)) {
+            return catalog.findObject(((Long) literal.value()).intValue()) instanceof Relation relation
+                    ? Identifiers.quote(catalog.getQualifiedName(relation))
+                    : null;
+        }
+        SqlType type = catalog.findType(literal.type().oid());
+        return type == null ? null : TextFormat.format(type, literal.value(), ConstantContext.INSTANCE);
+    }
+
+    /** Returns the new text of current, the definition in catalog, or null if it would not mean the same. */
+    @Nullable
+    String tryRewrite(StoredDefinition current) {
+        try {
+            String oldText = expandRecords(definition.getText());
+            ResolvedNames names = definition.resolveNames(oldText, oldCatalog, support);
+            String text = rewriteText(oldText, names);
+            return names.targets()
+                            .equals(current.resolveNames(text, catalog, support).targets())
+                    ? text
+                    : null;
+        } catch (SqlException e) {
+            requireBindingError(e);
+            return null;
+        }
+    }
+
+    private String rewriteText(String text, ResolvedNames names) {
+        TextEditor editor = new TextEditor(text);
+        qualifyNames(editor, names, catalog);
+        names.fields()
+                .forEach((offset, origin) -> getColumns(catalog, origin.oid()).stream()
+                        .filter(column -> column.id() == origin.columnId())
+                        .forEach(column -> editor.replaceToken(
+                                editor.getTokens().get(editor.getTokenIndex(new SourcePosition(offset))),
+                                Identifiers.quote(column.name()))));
+        NameRewriter rewriter = NameRewriter.createForRenames(oldCatalog, catalog);
+        if (!(definition.owner() instanceof View)) {
+            return rewriter.rewriteExpression(Parser.parseExpression(editor.getText()))
+                    .text();
+        }
+        ViewAliases aliases = new ViewAliases(text, editor);
+        aliases.keepFunctionNames();
+        for (ResolvedNames.RowSource source : names.rowSources()) {
+            aliases.keepColumnNames(
+                    source, getColumns(oldCatalog, source.relationOid()), getColumns(catalog, source.relationOid()));
+        }
+        return aliases.keepResultNames(rewriter.rewriteQuery(editor.getText()));
+    }
+
+    private static List<Column> getColumns(Catalog catalog, int relationOid) {
+        return catalog.findObject(relationOid) instanceof Relation relation ? relation.columns() : List.of();
+    }
+
+    /** Replaces each {@code (record).*} in source with the fields that it had. */
+    private String expandRecords(String source) {
+        String text = source;
+        while (true) {
+            List<ResolvedNames.RecordExpansion> expansions =
+                    definition.resolveNames(text, oldCatalog, support).recordExpansions();
+            if (expansions.isEmpty()) {
+                return text;
+            }
+            int start = expansions.getFirst().selection().position().offset();
+            int starOffset = expansions.getFirst().selection().fieldPosition().offset();
+            String operand = text.substring(start, starOffset);
+            text = expansions.getFirst().fieldNames().stream()
+                    .map(name -> operand + Identifiers.quote(name))
+                    .collect(Collectors.joining(", ", text.substring(0, start), " " + text.substring(starOffset + 1)));
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package dev.ordo.sql.ddl;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.AccessControl;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogObject;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.function.FunctionRegistry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Preserves the meaning of the stored definitions across one DDL statement. The catalog stores them as text, so a new or
+ * renamed object could capture a name: it would change the rows of a view or the keys of an index, and run with the
+ * privileges of whoever uses them. Such a text is rewritten to denote what it did. If that fails, the statement is refused.
+ */
+final class StoredDefinitionGuard {
+    private final DdlContext context;
+    private final Catalog oldCatalog;
+
+    /** Creates the guard before the statement changes the catalog. */
+    StoredDefinitionGuard(DdlContext context) {
+        this.context = context;
+        this.oldCatalog = context.getCatalog();
+    }
+
+    /** Checks every definition that statement, which has run, may have affected. */
+    void preserveDefinitions(DdlStatement statement) {
+        Set<String> fragments = findAffectedFragments(statement);
+        if (fragments.isEmpty()) {
+            return;
+        }
+        for (SchemaObject old : oldCatalog.getObjects(SchemaObject.class)) {
+            StoredDefinition.listDefinitions(old).forEach((key, oldDefinition) -> {
+                if (context.getCatalog().findObject(old.oid()) instanceof SchemaObject object
+                        && (hasOtherSignature(old, object)
+                                || fragments.stream().anyMatch(Ascii.toLowerCase(oldDefinition.getText())::contains))) {
+                    Catalog catalog = context.support.loadCatalog();
+                    StoredDefinition definition = StoredDefinition.listDefinitions(
+                                    catalog.getObject(old.oid(), SchemaObject.class))
+                            .get(key);
+                    if (definition != null && !isRedefined(statement, oldDefinition, definition)) {
+                        preserveDefinition(oldDefinition, definition, catalog);
+                    }
+                }
+            });
+        }
+    }
+
+    /** Returns strings in lower case, one of which each text contains whose meaning may have changed. */
+    private Set<String> findAffectedFragments(DdlStatement statement) {
+        Catalog catalog = context.getCatalog();
+        Set<String> fragments = new HashSet<>();
+        for (int oid : context.editor.getChangedOids()) {
+            CatalogObject old = oldCatalog.findObject(oid);
+            if (statement instanceof DdlStatement.RenameEnumLabel
+                    || (statement instanceof DdlStatement.Rename && old instanceof Schema)) {
+                fragments.add("");
+            } else if (catalog.findObject(oid) instanceof SchemaObject object) {
+                if (!(old instanceof SchemaObject oldObject)) {
+                    addFragments(object, fragments);
+                } else if (hasOtherSignature(oldObject, object)) {
+                    addFragments(object, fragments);
+                    addFragments(oldObject, fragments);
+                    catalog.getObjects(Routine.class).stream()
+                            .filter(routine -> routine.usesRowType(oid))
+                            .forEach(routine -> addFragments(routine, fragments));
+                }
+            }
+        }
+        return fragments;
+    }
+
+    private static void addFragments(SchemaObject object, Set<String> fragments) {
+        // Quotes are escaped in a text, and special syntax such as TRIM calls a built-in function without its name.
+        boolean isAlwaysSpelled = CharMatcher.anyOf("'\"").matchesNoneOf(object.name())
+                && !(object instanceof Routine
+                        && !FunctionRegistry.getBuiltin()
+                                .getOverloads(object.name())
+                                .isEmpty());
+        fragments.add(isAlwaysSpelled ? Ascii.toLowerCase(object.name()) : "");
+        fragments.add("u&"); // Unicode escapes can spell any name.
+    }
+
+    /** Returns whether the versions of an object differ in something that the resolution of names depends on. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean hasOtherSignature(SchemaObject old, SchemaObject object) {
+        return old != object && !getSignature(old).equals(getSignature(object));
+    }
+
+    private static List<Object> getSignature(SchemaObject object) {
+        return List.of(
+                object.schemaOid(),
+                object.name(),
+                switch (object) {
+                    case Relation relation ->
+                        relation.columns().stream()
+                                .map(column -> Column.of(column.id(), column.name(), column.type()))
+                                .toList();
+                    case Routine routine -> routine.parameters();
+                    case EnumDefinition _ -> List.of();
+                });
+    }
+
+    /** Returns whether it is the purpose of statement to give definition another meaning than old. */
+    private boolean isRedefined(DdlStatement statement, StoredDefinition old, StoredDefinition definition) {
+        return switch (statement) {
+            case DdlStatement.CreateView create -> isNamed(old.owner(), create.name()) && old.owner() instanceof View;
+            case DdlStatement.CreateFunction _, DdlStatement.RenameEnumLabel _ ->
+                !old.getText().equals(definition.getText());
+            case DdlStatement.AlterTable _
+            when old.owner() instanceof Table oldTable && definition.owner() instanceof Table table ->
+                !old.getText().equals(definition.getText())
+                        || table.columns().stream()
+                                .anyMatch(column -> oldTable.columns().stream()
+                                        .anyMatch(oldColumn -> oldColumn.id() == column.id()
+                                                && !oldColumn.type().isSameAs(column.type())));
+            default -> false;
+        };
+    }
+
+    private boolean isNamed(SchemaObject object, QualifiedName createdName) {
+        return object.name().equals(createdName.name())
+                && object.schemaOid() == context.getCreationSchema(createdName).oid();
+    }
+
+    private void preserveDefinition(StoredDefinition old, StoredDefinition definition, Catalog catalog) {
+        SchemaObject owner = definition.owner();
+        List<Object> expected = findTargets(old, old.getText(), oldCatalog);
+        List<Object> actual = findTargets(definition, definition.getText(), catalog);
+        // Only its owner may give a meaning to a definition that had none.
+        if (Objects.equals(expected, actual)
+                || (expected == null && context.access.canActAs(owner.header().ownerOid()))) {
+            return;
+        }
+        String text = expected == null
+                ? null
+                : new DefinitionRewriter(old, oldCatalog, catalog, context.support).tryRewrite(definition);
+        if (text == null) {
+            throw SqlException.unsupported("a change after which a name in %s \"%s\" would denote another object"
+                            .formatted(AccessControl.describeKind(owner), owner.name()))
+                    .withHint(
+                            "Choose another name, or drop the definition, make the change and create it again, in one transaction.");
+        }
+        context.editor.put(definition.replaceText(text));
+    }
+
+    /** Returns null if text cannot be bound. */
+    private @Nullable List<Object> findTargets(StoredDefinition definition, String text, Catalog catalog) {
+        try {
+            return definition.resolveNames(text, catalog, context.support).targets();
+        } catch (SqlException e) {
+            DefinitionRewriter.requireBindingError(e);
+            return null;
+        }
+    }
+}
