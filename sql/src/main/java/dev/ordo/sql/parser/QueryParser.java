@@ -98,7 +98,11 @@ final class QueryParser {
     }
 
     Query parseQuery() {
-        return tokens.parseNested(() -> parseQueryAfter(parseWith()));
+        // Subqueries have the deepest recursion, so their path has no lambda frames.
+        int outerPeakDepth = tokens.enterNesting();
+        Query query = parseQueryAfter(parseWith());
+        tokens.leaveNesting(outerPeakDepth);
+        return query;
     }
 
     Query parseParenthesizedQuery() {
@@ -319,7 +323,11 @@ final class QueryParser {
     }
 
     List<SelectItem> parseSelectItems() {
-        return tokens.parseList(this::parseSelectItem);
+        List<SelectItem> items = new ArrayList<>();
+        do {
+            items.add(parseSelectItem());
+        } while (tokens.accept(","));
+        return List.copyOf(items);
     }
 
     private SelectItem parseSelectItem() {
