@@ -30,8 +30,6 @@ public final class ClientSession implements AutoCloseable {
         Suspension run(ReadMode mode);
     }
 
-    static final String RESULT_TYPE_CHANGE_MESSAGE = "cached plan must not change result type";
-
     /** Throws {@code error} once {@code condition} has completed, or else the error with which that failed. */
     private record DelayedError(SqlException error, CompletableFuture<?> condition) implements Operation {
         @Override
@@ -66,6 +64,9 @@ public final class ClientSession implements AutoCloseable {
     /** Whether the current operation ends with ReadyForQuery, even after an error. */
     private boolean endsRequest;
 
+    /** Whether the unnamed statement was parsed in this request, and has been neither described nor bound. */
+    private boolean isUnnamedStatementUnused;
+
     private boolean isSkippingUntilSync;
     private boolean isBetweenRequests;
 
@@ -84,7 +85,7 @@ public final class ClientSession implements AutoCloseable {
     /** Returns whether {@code error} says that a schema change has altered a prepared statement's columns. */
     public static boolean isResultTypeChange(SqlException error) {
         return error.state() == SqlState.FEATURE_NOT_SUPPORTED
-                && error.getMessage().equals(RESULT_TYPE_CHANGE_MESSAGE);
+                && error.getMessage().equals(PreparedSql.RESULT_TYPE_CHANGE_MESSAGE);
     }
 
     /** Handles Query. */
@@ -127,6 +128,7 @@ public final class ClientSession implements AutoCloseable {
                 statement = preparer.prepare(statements.getFirst(), preparer.resolveTypes(parameterOids), mode);
             }
             objects.addStatement(statementName, statement);
+            isUnnamedStatementUnused |= statementName.isEmpty();
             writer.writeParseComplete();
             return null;
         });
@@ -142,6 +144,10 @@ public final class ClientSession implements AutoCloseable {
         start(false, mode -> {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
+            Suspension pending = SessionValueContext.hasEnum(statement.parameterTypes()) ? block.awaitSite() : null;
+            if (pending != null) {
+                return pending;
+            }
             @Nullable
             Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, mode);
             Portal portal = preparer.createPortal(statement, values, resultFormats);
@@ -150,6 +156,11 @@ public final class ClientSession implements AutoCloseable {
                         SqlState.PROTOCOL_VIOLATION,
                         "bind message has %d result formats but query has %d columns"
                                 .formatted(resultFormats.binaryFlags().length, portal.columns.size()));
+            }
+            if (statementName.isEmpty()) {
+                portal.allowsNewColumns =
+                        isUnnamedStatementUnused && statement.command() == null && resultFormats.isUniform();
+                isUnnamedStatementUnused = false;
             }
             objects.addPortal(portalName, portal);
             writer.writeBindComplete();
@@ -191,7 +202,13 @@ public final class ClientSession implements AutoCloseable {
             PreparedStatement statement = objects.getStatement(statementName);
             List<ResultColumn> columns = preparer.getColumns(statement);
             writer.writeParameterDescription(statement.parameterTypes());
-            return describeRows(columns, Formats.TEXT);
+            isUnnamedStatementUnused &= !statementName.isEmpty();
+            if (columns == null) {
+                writer.writeNoData();
+            } else {
+                writer.writeRowDescription(columns, Formats.TEXT);
+            }
+            return null;
         });
     }
 
@@ -199,17 +216,13 @@ public final class ClientSession implements AutoCloseable {
     public void describePortal(String portalName) {
         start(false, _ -> {
             Portal portal = objects.getPortal(portalName);
-            return describeRows(portal.columns, portal.formats);
+            if (portal.columns == null) {
+                writer.writeNoData();
+            } else {
+                portal.writeDescription(writer);
+            }
+            return null;
         });
-    }
-
-    private @Nullable Suspension describeRows(@Nullable List<ResultColumn> columns, Formats formats) {
-        if (columns == null) {
-            writer.writeNoData();
-        } else {
-            writer.writeRowDescription(columns, formats);
-        }
-        return null;
     }
 
     /** Handles Execute. {@code isFollowedBySync} may be false if the next message has not arrived. */
@@ -462,8 +475,7 @@ public final class ClientSession implements AutoCloseable {
             replication.handleError();
         }
         context.clearCancelRequest();
-        // pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id.
-        block.fail(isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME);
+        block.fail(error);
         writer.writeError(error);
         if (endsRequest) {
             writeReadyForQuery();
@@ -478,6 +490,7 @@ public final class ClientSession implements AutoCloseable {
         writer.writeReadyForQuery(block.getState().indicator);
         block.releaseOutput();
         isBetweenRequests = true;
+        isUnnamedStatementUnused = false;
         context.tracker.endRequest(block.getState().indicator);
     }
 }

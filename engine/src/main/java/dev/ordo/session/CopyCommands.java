@@ -11,6 +11,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.MemoryReservation;
+import dev.ordo.transaction.QueryResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,10 +79,10 @@ final class CopyCommands {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
         }
         StatementPreparer.checkNoParameters(query.getParameterTypes());
-        List<ResultColumn> columns = query.getColumns();
-        CopyOptions options = CopyOptions.parse(
-                copy.options(), columns.stream().map(ResultColumn::name).toList(), false);
-        portal.setResult(block.beginStatement().execute(query, Portal.NO_PARAMETERS, mode));
+        QueryResult result = block.beginStatement().execute(query, Portal.NO_PARAMETERS, true, mode);
+        portal.setResult(result);
+        List<ResultColumn> columns = result.getColumns();
+        CopyOptions options = CopyOptions.parse(copy.options(), ResultColumn.listNames(columns), false);
         block.markResultsReceived();
         context.writer.writeCopyOutResponse(options.isBinary(), columns.size());
         portal.copyEncoder = new CopyRowEncoder(columns, options, context.writer::writeCopyData);

@@ -96,8 +96,7 @@ final class CopyLoad {
         } else {
             this.strategy = Strategy.STAGED_PARTS;
         }
-        CopyOptions options = CopyOptions.parse(
-                copy.options(), columns.stream().map(ResultColumn::name).toList(), true);
+        CopyOptions options = CopyOptions.parse(copy.options(), ResultColumn.listNames(columns), true);
         this.decoder = new CopyRowDecoder(requireNonNull(copy.table()).name(), columns, options);
         context.writer.writeCopyInResponse(options.isBinary(), columns.size());
         block.releaseOutput();

@@ -10,6 +10,7 @@ import dev.ordo.sql.ast.SessionStatement.Fetch;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,24 +29,29 @@ final class CursorCommands {
     }
 
     String declareCursor(DeclareCursor declaration, Portal portal, ReadMode mode) {
-        PreparedSql query = requireNonNull(portal.statement.sql());
-        if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
-            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
-        }
+        PreparedSql prepared = requireNonNull(portal.statement.sql());
+        Transaction transaction = block.beginStatement();
+        // A function of the query may have become volatile since Parse.
+        PreparedSql query = transaction.prepare(prepared.getText(), prepared.getParameterTypes(), mode);
+        checkHoldAllowed(declaration, query, portal);
         Portal cursor = preparer.createPortal(
                 new PreparedStatement(query, null, query.getParameterTypes(), 0, query.getText(), null),
                 portal.parameters,
                 Formats.TEXT);
         Query syntax = (Query) declaration.query().statement();
         cursor.hasRowVersions = !syntax.locking().isEmpty() && !declaration.withHold();
-        Transaction transaction = block.beginStatement();
         if (cursor.hasRowVersions) {
-            cursor.setResult(transaction.execute(
+            QueryResult result = transaction.execute(
                     transaction.prepare(portal.statement.text(), query.getParameterTypes(), mode),
                     portal.parameters,
-                    mode));
+                    true,
+                    mode);
+            cursor.setResult(result);
+            cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
         } else if (query.isReadOnly()) {
-            cursor.setResult(transaction.execute(query, portal.parameters, mode));
+            QueryResult result = transaction.execute(query, portal.parameters, true, mode);
+            checkHoldAllowed(declaration, result.getStatement(), portal);
+            cursor.setResult(result);
         } else {
             cursor.setResult(transaction.declareVolatileCursor(query, portal.parameters, mode));
         }
@@ -55,6 +61,12 @@ final class CursorCommands {
             cursor.ownTransaction = block.detachTransaction();
         }
         return "DECLARE CURSOR";
+    }
+
+    private static void checkHoldAllowed(DeclareCursor declaration, PreparedSql query, Portal portal) {
+        if (declaration.withHold() && !(query.isReadOnly() && portal.isAloneInTransaction)) {
+            throw SqlException.unsupported("DECLARE CURSOR WITH HOLD that writes or shares its transaction");
+        }
     }
 
     @Nullable

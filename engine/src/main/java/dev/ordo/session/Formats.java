@@ -5,12 +5,17 @@ public record Formats(boolean[] binaryFlags) {
     public static final Formats TEXT = new Formats(new boolean[] {false});
     public static final Formats BINARY = new Formats(new boolean[] {true});
 
+    /** Returns whether one format applies to any number of values. */
+    boolean isUniform() {
+        return binaryFlags.length == 1;
+    }
+
     public boolean isBinary(int index) {
-        return binaryFlags[binaryFlags.length == 1 ? 0 : index];
+        return binaryFlags[isUniform() ? 0 : index];
     }
 
     /** Returns whether there is a format for each of {@code valueCount} values, and none to spare. */
     boolean covers(int valueCount) {
-        return binaryFlags.length == 1 || binaryFlags.length == valueCount;
+        return isUniform() || binaryFlags.length == valueCount;
     }
 }

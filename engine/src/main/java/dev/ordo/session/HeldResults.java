@@ -1,6 +1,8 @@
 package dev.ordo.session;
 
 import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.transaction.ClientContext;
 import dev.ordo.transaction.QueryResult;
@@ -12,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class HeldResults {
     /** The complete response to one Execute, at {@code [start, end)} of the output. */
     private record Entry(
-            @Nullable List<ResultColumn> columns,
             Formats formats,
             QueryResult result,
+            boolean allowsNewColumns,
+            long descriptionStart,
             long maxRowCount,
             long start,
             long end) {}
@@ -33,7 +36,14 @@ final class HeldResults {
         lastResponseStart = start;
         lastResponseEnd = writer.getPosition();
         if (portal.result instanceof QueryResult result) {
-            entries.add(new Entry(portal.columns, portal.formats, result, maxRowCount, start, lastResponseEnd));
+            entries.add(new Entry(
+                    portal.formats,
+                    result,
+                    portal.allowsNewColumns,
+                    portal.descriptionStart,
+                    maxRowCount,
+                    start,
+                    lastResponseEnd));
         }
     }
 
@@ -55,11 +65,29 @@ final class HeldResults {
             Entry entry = entries.get(index);
             QueryResult replayed = entry.result().getReplayedResult();
             if (replayed != null) {
+                checkColumnNames(entry, replayed);
                 writer.replace(entry.start(), entry.end(), () -> {
                     replayed.getReplayNotices().forEach(held -> client.sendNotice(held.severity(), held.notice()));
                     writeReplayed(entry, replayed, context);
                 });
+                if (entry.allowsNewColumns() && entry.descriptionStart() >= 0) {
+                    writer.replace(
+                            entry.descriptionStart(),
+                            entry.start(),
+                            () -> writer.writeRowDescription(replayed.getColumns(), entry.formats()));
+                }
             }
+        }
+    }
+
+    /** Below cluster version 4, replay compares only the columns' types, so their names may have changed. */
+    private static void checkColumnNames(Entry entry, QueryResult replayed) {
+        if (!entry.allowsNewColumns()
+                && !ResultColumn.listNames(replayed.getColumns())
+                        .equals(ResultColumn.listNames(entry.result().getColumns()))) {
+            throw new SqlException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the transaction has committed, but a schema change has replaced the columns of its result");
         }
     }
 
@@ -67,11 +95,11 @@ final class HeldResults {
 
         for (long rowCount = 0; rowCount < entry.maxRowCount(); rowCount++) {
             @Nullable Object[] row = replayed.nextRow();
-            if (row == null || entry.columns() == null) {
+            if (row == null) {
                 writer.writeCommandComplete(replayed.getCommandTag());
                 return;
             }
-            writer.writeDataRow(entry.columns(), entry.formats(), row, context);
+            writer.writeDataRow(replayed.getColumns(), entry.formats(), row, context);
         }
         writer.writePortalSuspended();
     }

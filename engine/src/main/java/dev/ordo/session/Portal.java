@@ -1,5 +1,7 @@
 package dev.ordo.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.session.copy.CopyRowEncoder;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
@@ -62,6 +64,14 @@ final class Portal {
     @Nullable
     Transaction ownTransaction;
 
+    /** Whether the client learns the statement's columns only from a description of this portal. */
+    boolean allowsNewColumns;
+
+    /** The position of the portal's RowDescription in the output, or -1. */
+    long descriptionStart = -1;
+
+    long descriptionEnd;
+
     /** Whether the request ends after this statement, so that no later one shares its implicit transaction. */
     boolean isLastOfRequest;
 
@@ -82,6 +92,14 @@ final class Portal {
         this.savepointSequence = savepointSequence;
     }
 
+    /** Writes the RowDescription of a portal that has columns. */
+    void writeDescription(ResponseWriter writer) {
+        allowsNewColumns &= descriptionStart < 0;
+        descriptionStart = writer.getPosition();
+        writer.writeRowDescription(requireNonNull(columns), formats);
+        descriptionEnd = writer.getPosition();
+    }
+
     long estimateBytes() {
         return statementBytes
                 + parameterBytes
@@ -92,6 +110,7 @@ final class Portal {
 
     void setResult(QueryResult queryResult) {
         result = queryResult;
+        columns = columns == null ? null : queryResult.getColumns();
         isStreaming = !queryResult.isBuffered();
     }
 

@@ -129,13 +129,21 @@ final class PortalRunner {
     }
 
     private void executeSql(PreparedSql sql, Portal portal, ReadMode mode) {
+        boolean isDescribed = portal.descriptionStart >= 0;
+        portal.allowsNewColumns &=
+                !isDescribed || (portal.descriptionEnd == responseStart && writer.isHeld(portal.descriptionStart));
+        QueryResult result;
         try {
-            portal.setResult(block.beginStatement().execute(sql, portal.parameters, mode));
-            if (portal.columns != null) {
-                portal.columns = sql.getColumns(); // A new plan can bring new enum labels.
-            }
+            result = block.beginStatement().execute(sql, portal.parameters, portal.allowsNewColumns, mode);
         } catch (SqlException e) {
             throw StatementPreparer.shiftPosition(e, portal.statement.positionOffset());
+        }
+        portal.setResult(result);
+        if (isDescribed && portal.allowsNewColumns && !result.getColumns().equals(sql.getColumns())) {
+            writer.replace(portal.descriptionStart, responseStart, () -> {
+                writer.writeRowDescription(result.getColumns(), portal.formats);
+                responseStart = writer.getPosition();
+            });
         }
     }
 

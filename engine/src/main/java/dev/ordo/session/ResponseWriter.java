@@ -16,6 +16,9 @@ public interface ResponseWriter {
     /** Returns the offset of the next message from the start of the session's output. */
     long getPosition();
 
+    /** Returns whether the output from {@code position} on is still held. */
+    boolean isHeld(long position);
+
     /** Allows the messages written so far to be sent. */
     void release();
 

@@ -27,6 +27,7 @@ import dev.ordo.sql.ast.SessionStatement.SetVariable;
 import dev.ordo.sql.ast.SessionStatement.ShowVariable;
 import dev.ordo.sql.ast.SessionStatement.Unlisten;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
@@ -34,7 +35,6 @@ import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
@@ -239,14 +239,13 @@ final class SessionCommands {
     private String prepare(Prepare prepare, ReadMode mode) {
         List<String> searchPath = Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName());
         List<@Nullable SqlType> types = new ArrayList<>();
-        prepare.parameterTypes()
-                .forEach(name -> types.add(context.engine.getCatalog().getType(name, searchPath)));
+        prepare.parameterTypes().forEach(name -> types.add(block.getCatalog().getType(name, searchPath)));
         objects.addStatement(prepare.name(), preparer.prepare(ScriptStatement.of(prepare.statement()), types, mode));
         return "PREPARE";
     }
 
     /** Returns the text of each argument of execute, cast to the type of its parameter. */
-    private static List<String> formatArguments(Execute execute, List<SqlType> types) {
+    private List<String> formatArguments(Execute execute, List<SqlType> types) {
         if (execute.arguments().size() != types.size()) {
             throw new SqlException(
                             SqlState.SYNTAX_ERROR,
@@ -284,7 +283,7 @@ final class SessionCommands {
         PreparedStatement target = preparer.getExecutableStatement(execute.name());
         List<String> argumentTexts = formatArguments(execute, target.parameterTypes());
         if (!Objects.equals(portal.columns, preparer.getColumns(target))) {
-            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, ClientSession.RESULT_TYPE_CHANGE_MESSAGE);
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, PreparedSql.RESULT_TYPE_CHANGE_MESSAGE);
         }
         @Nullable Object[] arguments = Portal.NO_PARAMETERS;
         if (!argumentTexts.isEmpty()) {
@@ -304,9 +303,11 @@ final class SessionCommands {
         return null;
     }
 
-    private static String formatTypeName(SqlType type) {
-        return type.isArray() && type.elementType().kind() == TypeKind.ENUM
-                ? formatTypeName(type.elementType()) + "[]"
+    /** The name of an enum is qualified, because the search path may have changed since PREPARE. */
+    private String formatTypeName(SqlType type) {
+        Catalog catalog = block.getCatalog();
+        return catalog.findObject(type.scalarType().oid()) instanceof EnumDefinition definition
+                ? Identifiers.quote(catalog.getQualifiedName(definition)) + (type.isArray() ? "[]" : "")
                 : "\"" + type.name().replace("\"", "\"\"") + "\"";
     }
 

@@ -1,6 +1,8 @@
 package dev.ordo.session;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.DateTimes;
@@ -12,6 +14,7 @@ import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Transaction;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,23 +27,29 @@ final class SessionValueContext implements ValueContext {
     private final SessionContext context;
     private final Supplier<@Nullable Transaction> writingTransaction;
 
+    private final Supplier<Catalog> catalog;
     private final boolean isForFile;
 
     /** @param writingTransaction gives the open transaction if it has written, and so may have its own catalog */
-    SessionValueContext(SessionContext context, Supplier<@Nullable Transaction> writingTransaction) {
-        this(context, writingTransaction, false);
+    SessionValueContext(
+            SessionContext context, Supplier<@Nullable Transaction> writingTransaction, Supplier<Catalog> catalog) {
+        this(context, writingTransaction, catalog, false);
     }
 
     private SessionValueContext(
-            SessionContext context, Supplier<@Nullable Transaction> writingTransaction, boolean isForFile) {
+            SessionContext context,
+            Supplier<@Nullable Transaction> writingTransaction,
+            Supplier<Catalog> catalog,
+            boolean isForFile) {
         this.context = context;
         this.writingTransaction = writingTransaction;
+        this.catalog = catalog;
         this.isForFile = isForFile;
     }
 
     /** Returns the context for COPY data, which assumes no date order that the session has not set. */
     SessionValueContext createFileContext() {
-        return new SessionValueContext(context, writingTransaction, true);
+        return new SessionValueContext(context, writingTransaction, catalog, true);
     }
 
     @Override
@@ -90,15 +99,26 @@ final class SessionValueContext implements ValueContext {
                 : this.<@Nullable String>lookUp(transaction, names -> names.findObjectName(type, oid));
     }
 
-    /** Returns {@code type} with the enum labels that were added after a statement was prepared with it. */
-    SqlType refreshLabels(SqlType type) {
-        SqlType scalarType = type.scalarType();
-        SqlType latest =
-                scalarType.kind() == TypeKind.ENUM ? context.engine.getCatalog().findType(scalarType.oid()) : null;
-        if (latest != null && latest.labels().size() >= scalarType.labels().size()) {
-            return type.isArray() ? latest.arrayType() : latest;
+    static boolean hasEnum(List<SqlType> types) {
+        for (int index = 0; index < types.size(); index++) {
+            if (types.get(index).scalarType().kind() == TypeKind.ENUM) {
+                return true;
+            }
         }
-        return type;
+        return false;
+    }
+
+    /** Returns {@code type} with the enum labels that the next statement sees, whatever it was prepared with. */
+    SqlType refreshLabels(SqlType type) {
+        if (type.scalarType().kind() != TypeKind.ENUM) {
+            return type;
+        }
+        SqlType current = catalog.get().findType(type.scalarType().oid());
+        if (current == null || current.kind() != TypeKind.ENUM) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist".formatted(type.displayName()));
+        }
+        return type.isArray() ? current.arrayType() : current;
     }
 
     private ObjectNames getCommittedNames() {

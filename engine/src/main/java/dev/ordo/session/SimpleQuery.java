@@ -66,8 +66,9 @@ final class SimpleQuery {
             StatementPreparer.checkNoParameters(statement.parameterTypes());
             portal = preparer.createPortal(statement, Portal.NO_PARAMETERS, Formats.TEXT);
             portal.isLastOfRequest = isLast;
+            portal.allowsNewColumns = statement.command() == null;
             if (portal.columns != null) {
-                writer.writeRowDescription(portal.columns, portal.formats);
+                portal.writeDescription(writer);
             }
         }
         return runner.run(portal, Long.MAX_VALUE, mode);

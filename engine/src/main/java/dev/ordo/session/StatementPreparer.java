@@ -45,8 +45,8 @@ final class StatementPreparer {
     List<@Nullable SqlType> resolveTypes(int[] oids) {
         List<@Nullable SqlType> types = new ArrayList<>(oids.length);
         for (int oid : oids) {
-            SqlType type =
-                    oid == 0 ? Types.UNKNOWN : context.engine.getCatalog().findType(oid);
+            SqlType type = oid == 0 ? Types.UNKNOWN : Types.findByOid(oid);
+            type = type != null ? type : block.getCatalog().findType(oid);
             if (type == null) {
                 throw SqlException.unsupported("the parameter type with OID " + Integer.toUnsignedString(oid));
             }

@@ -5,6 +5,7 @@ import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
@@ -81,7 +82,7 @@ final class TransactionBlock {
         this.objects = objects;
         this.connection = context.engine.openConnection(context);
         this.heldResults = new HeldResults(context.writer);
-        this.valueContext = new SessionValueContext(context, this::findWritingTransaction);
+        this.valueContext = new SessionValueContext(context, this::findWritingTransaction, this::getCatalog);
     }
 
     State getState() {
@@ -95,6 +96,12 @@ final class TransactionBlock {
     @Nullable
     Transaction findWritingTransaction() {
         return transaction != null && outcome == null && transaction.hasWrites() ? transaction : null;
+    }
+
+    /** Returns the catalog that the next statement sees: the transaction's, or the latest before its first statement. */
+    Catalog getCatalog() {
+        Catalog catalog = transaction == null ? null : transaction.findCatalog();
+        return catalog != null ? catalog : context.engine.getCatalog();
     }
 
     /** Returns whether a statement that starts now, and is the last of its request, is a transaction of its own. */
@@ -272,8 +279,9 @@ final class TransactionBlock {
 
             if (state == State.IMPLICIT) {
                 heldResults.retractLastResponse();
+                consumesRequestId &= !(failure instanceof SqlException error && isRetriedByDriver(error));
             }
-            rollback();
+            discardTransaction();
             throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
         }
         if (retry != null) {
@@ -353,8 +361,8 @@ final class TransactionBlock {
     }
 
     /** Handles an error: an implicit transaction ends, and a block fails. */
-    void fail(boolean keepsImplicitRequestId) {
-        consumesRequestId = state != State.IMPLICIT || !keepsImplicitRequestId;
+    void fail(SqlException error) {
+        consumesRequestId = state != State.IMPLICIT || !isRetriedByDriver(error);
         if (state == State.IMPLICIT) {
             discardTransaction();
             return;
@@ -363,6 +371,11 @@ final class TransactionBlock {
             rollback();
         }
         state = State.FAILED;
+    }
+
+    /** pgjdbc prepares the statement again and retries by itself after these errors, and so needs the request id. */
+    private static boolean isRetriedByDriver(SqlException error) {
+        return ClientSession.isResultTypeChange(error) || error.state() == SqlState.INVALID_SQL_STATEMENT_NAME;
     }
 
     private void endTransaction(boolean isCommit) {

@@ -7,6 +7,7 @@ import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
@@ -306,6 +307,9 @@ public final class Replayer {
             context.escrowWrites = escrowReader;
             PreparedSql statement = sqlEngine.prepare(fields.text(), fields.declaredTypes(), transaction, context);
             fields.checkTypesOf(statement);
+            if (context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                fields.checkColumnNamesOf(statement);
+            }
             BufferedResult result;
             try (StatementResult source =
                     statement.execute(invocation.decodeParameters(statement), transaction, context)) {
@@ -313,7 +317,12 @@ public final class Replayer {
                 for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
                     rows.add(row);
                 }
-                result = new BufferedResult(rows, source.getRowCount(), source.getCommandTag(), context.getEffects());
+                result = new BufferedResult(
+                        statement.getColumns(),
+                        rows,
+                        source.getRowCount(),
+                        source.getCommandTag(),
+                        context.getEffects());
             }
             transaction.closeCursors(0);
             context.checkConstraintModes();

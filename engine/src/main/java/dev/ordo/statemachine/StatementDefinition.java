@@ -1,5 +1,6 @@
 package dev.ordo.statemachine;
 
+import com.google.common.hash.Hashing;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * settings that affect it. Equality is that of the encoding.
  */
 public final class StatementDefinition {
-    /** The decoded form. declaredTypes has null for a user-defined type, which is inferred again. */
+    /** The decoded form. declaredTypes has null for a user-defined type, which is inferred again. columnNameDigest is 0 if it is unknown. */
     record Fields(
             String roleName,
             List<String> searchPath,
@@ -28,7 +29,8 @@ public final class StatementDefinition {
             String text,
             List<@Nullable SqlType> declaredTypes,
             int[] parameterOids,
-            int[] columnOids) {
+            int[] columnOids,
+            long columnNameDigest) {
         /** Returns the default settings of a role, for expressions that belong to no statement. */
         static Fields ofRole(String roleName) {
             return new Fields(
@@ -40,13 +42,21 @@ public final class StatementDefinition {
                     "",
                     List.of(),
                     new int[0],
-                    new int[0]);
+                    new int[0],
+                    0);
         }
 
         /** Aborts the replay unless statement has the parameter and result types that the client was told. */
         void checkTypesOf(PreparedSql statement) {
             if (!matchesTypesOf(statement)) {
                 throw new ReplayContext.Abort("the types of the statement's parameters or results have changed");
+            }
+        }
+
+        /** Aborts the replay if a schema change has moved or renamed the result's columns. */
+        void checkColumnNamesOf(PreparedSql statement) {
+            if (columnNameDigest != 0 && columnNameDigest != computeColumnNameDigest(statement)) {
+                throw new ReplayContext.Abort("the names of the statement's result columns have changed");
             }
         }
 
@@ -97,13 +107,25 @@ public final class StatementDefinition {
         out.writeVarInt(statement.getColumns().size());
         statement.getColumns().forEach(column -> out.writeVarInt(column.type().oid()));
         // Trailing fields are omitted if they have their default values.
-        if (intervalStyle != IntervalStyle.POSTGRES || dateOrder != DateOrder.MDY) {
+        boolean hasColumns = !statement.getColumns().isEmpty();
+        if (hasColumns || intervalStyle != IntervalStyle.POSTGRES || dateOrder != DateOrder.MDY) {
             out.writeVarInt(intervalStyle.ordinal());
         }
-        if (dateOrder != DateOrder.MDY) {
+        if (hasColumns || dateOrder != DateOrder.MDY) {
             out.writeVarInt(dateOrder.ordinal());
         }
+        if (hasColumns) {
+            out.writeLong(computeColumnNameDigest(statement));
+        }
         return new StatementDefinition(out.toByteArray());
+    }
+
+    private static long computeColumnNameDigest(PreparedSql statement) {
+        ByteWriter names = new ByteWriter(64);
+        statement.getColumns().forEach(column -> names.writeString(column.name()));
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(names.array(), 0, names.size())
+                .asLong();
     }
 
     /** Returns the first cluster version whose sites can all decode these settings. */
@@ -154,7 +176,8 @@ public final class StatementDefinition {
                 text,
                 declaredTypes,
                 parameterOids,
-                columnOids);
+                columnOids,
+                in.hasRemaining() ? in.readLong() : 0);
     }
 
     private static int[] readOids(ByteReader in) {

@@ -1,5 +1,7 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.SessionEffects;
@@ -8,16 +10,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of {@link Transaction#execute}. Most results are buffered; a large one streams the rest of its rows. */
 public final class QueryResult implements StatementResult {
+    private final PreparedSql statement;
     private final BufferedResult buffered;
     private final @Nullable StatementResult remainder;
     private final long bufferedBytes;
     private int nextRowIndex;
     private @Nullable BufferedResult replayed;
 
-    QueryResult(BufferedResult buffered, long bufferedBytes, @Nullable StatementResult remainder) {
+    QueryResult(
+            PreparedSql statement, BufferedResult buffered, long bufferedBytes, @Nullable StatementResult remainder) {
+        this.statement = statement;
         this.buffered = buffered;
         this.bufferedBytes = bufferedBytes;
         this.remainder = remainder;
+    }
+
+    /** Returns the statement as the plan of its first execution describes it. */
+    public PreparedSql getStatement() {
+        return statement;
+    }
+
+    /** Returns the columns of the plan that produced the rows. */
+    public List<ResultColumn> getColumns() {
+        return buffered.columns();
     }
 
     /**
@@ -33,7 +48,7 @@ public final class QueryResult implements StatementResult {
      * that was still held at the commit can be replaced, and then the client must get the replacement.
      */
     public @Nullable QueryResult getReplayedResult() {
-        return replayed == null ? null : new QueryResult(replayed, bufferedBytes, null);
+        return replayed == null ? null : new QueryResult(statement, replayed, bufferedBytes, null);
     }
 
     @Override

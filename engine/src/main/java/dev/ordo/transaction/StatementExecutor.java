@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
@@ -70,8 +71,18 @@ final class StatementExecutor {
         }
     }
 
-    QueryResult runStatement(PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
-        StatementResult source = statement.execute(parameters, current, context);
+    /** Plans statement for current. Unless allowsNewColumns, it throws 0A000 if the result's columns have changed. */
+    PlannedExecution planStatement(PreparedSql statement, boolean allowsNewColumns, RecordingTransaction current) {
+        PlannedExecution planned = statement.planExecution(current, context);
+        if (!allowsNewColumns) {
+            statement.checkResultType(planned.getStatement());
+        }
+        return planned;
+    }
+
+    QueryResult runStatement(PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
+        PreparedSql statement = planned.getStatement();
+        StatementResult source = planned.execute(parameters);
         List<@Nullable Object[]> rows = statement.returnsRows() ? new ArrayList<>() : List.of();
         long byteCount = 0;
         for (@Nullable Object[] row = source.nextRow(); row != null; row = source.nextRow()) {
@@ -85,30 +96,33 @@ final class StatementExecutor {
                 current.disableReplay("a result exceeds maxRowCount=" + MAX_BUFFERED_ROW_COUNT + " or maxByteCount="
                         + MAX_BUFFERED_BYTES);
                 return new QueryResult(
-                        new BufferedResult(rows, rows.size(), ""),
+                        statement,
+                        new BufferedResult(statement.getColumns(), rows, rows.size(), ""),
                         byteCount,
                         new StreamingResult(source, current, context, site.memory, streamingResults));
             }
         }
-        BufferedResult buffered = new BufferedResult(rows, source.getRowCount(), source.getCommandTag());
+        BufferedResult buffered =
+                new BufferedResult(statement.getColumns(), rows, source.getRowCount(), source.getCommandTag());
         source.close();
         current.closeStatementCursors();
         retainedByteCount += byteCount;
         if (retainedByteCount > MAX_RETAINED_BYTES) {
             current.disableReplay("the results exceed maxByteCount=" + MAX_RETAINED_BYTES);
         }
-        return new QueryResult(buffered, byteCount, null);
+        return new QueryResult(statement, buffered, byteCount, null);
     }
 
     /** Runs the DECLARE of a {@link VolatileCursor} as a step of current. */
     QueryResult declareVolatileCursor(
             PreparedSql query, @Nullable Object[] parameters, RecordingTransaction current, ReadMode mode) {
-        StatementResult source = runGuarded(
-                current, mode, () -> new VolatileCursor(site.sqlEngine, query, parameters, current, context));
+        VolatileCursor source = runGuarded(
+                current, mode, () -> new VolatileCursor(planStatement(query, true, current), parameters, current));
         current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
         current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
         return new QueryResult(
-                new BufferedResult(List.of(), 0, ""),
+                source.query,
+                new BufferedResult(source.query.getColumns(), List.of(), 0, ""),
                 0,
                 new StreamingResult(source, current, context, site.memory, streamingResults));
     }
@@ -152,8 +166,9 @@ final class StatementExecutor {
     @Nullable
     RecordingTransaction tryReexecute(RecordingTransaction current) {
         return reexecution.tryReplace(current, (statement, parameters, target, mode) -> {
-            QueryResult result = runGuarded(target, mode, () -> runStatement(statement, parameters, target));
-            endStep(statement, parameters, target, result);
+            QueryResult result = runGuarded(
+                    target, mode, () -> runStatement(planStatement(statement, false, target), parameters, target));
+            endStep(result.getStatement(), parameters, target, result);
             return result;
         });
     }

@@ -23,6 +23,7 @@ public final class StatementRetry {
     private final boolean isSchemaChange;
     private final PreparedSql statement;
     private final @Nullable Object[] parameters;
+    private final boolean allowsNewColumns;
     private final QueryResult heldResult;
     private final long startNanos;
     private QueryResult latestResult;
@@ -32,6 +33,7 @@ public final class StatementRetry {
             Connection connection,
             PreparedSql statement,
             @Nullable Object[] parameters,
+            boolean allowsNewColumns,
             QueryResult result,
             long startNanos,
             boolean isSchemaChange) {
@@ -39,6 +41,7 @@ public final class StatementRetry {
         this.connection = connection;
         this.statement = statement;
         this.parameters = parameters;
+        this.allowsNewColumns = allowsNewColumns;
         this.heldResult = result;
         this.latestResult = result;
         this.startNanos = startNanos;
@@ -59,7 +62,7 @@ public final class StatementRetry {
         attempt.setInitialWait(elapsedNanos);
         boolean isUsable = false;
         try {
-            latestResult = attempt.execute(statement, parameters, ReadMode.BLOCKING);
+            latestResult = attempt.execute(statement, parameters, allowsNewColumns, ReadMode.BLOCKING);
             isUsable = latestResult.isBuffered();
             return isUsable ? attempt : null;
         } finally {

@@ -3,9 +3,12 @@ package dev.ordo.transaction;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.executor.RowVersions;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
@@ -160,6 +163,16 @@ public final class Transaction {
         return gate.awaitOpen(options, recording != null);
     }
 
+    /** Returns the catalog that the transaction's statements have seen and changed, or null before the first. */
+    public @Nullable Catalog findCatalog() {
+        RecordingTransaction current = recording;
+        if (current == null) {
+            return null;
+        }
+        current.setReadMode(ReadMode.BLOCKING); // The last statement has loaded this version.
+        return site.catalogStore.load(ForwardingTransaction.withUnrecordedReads(current));
+    }
+
     /** Prepares a statement against the catalog that this transaction sees. It does not fix the snapshot. */
     public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, ReadMode mode) {
         Operation<PreparedSql> operation =
@@ -193,17 +206,24 @@ public final class Transaction {
      * #markResultsReceived}. The caller must not modify parameters afterwards.
      */
     public QueryResult execute(PreparedSql statement, @Nullable Object[] parameters, ReadMode mode) {
-        boolean isUpdate = !statement.isReadOnly();
-        if (mode == ReadMode.NON_BLOCKING && (statement.isDdl() || site.longStatements.contains(statement))) {
+        return execute(statement, parameters, false, mode);
+    }
+
+    /** With allowsNewColumns, {@link QueryResult#getColumns} may differ in any way from the columns of prepared. */
+    public QueryResult execute(
+            PreparedSql prepared, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
+        if (mode == ReadMode.NON_BLOCKING && (prepared.isDdl() || site.longStatements.contains(prepared))) {
             throw WouldBlockException.INSTANCE;
         }
-        RecordingTransaction current = admitStatement(isUpdate, mode);
-        QueryResult result =
-                executor.runGuarded(current, mode, () -> runOnCurrentCandidates(statement, parameters, current));
+        QueryResult result = admitAndRun(prepared, parameters, allowsNewColumns, !prepared.isReadOnly(), mode);
+        RecordingTransaction current = Objects.requireNonNull(recording);
+        PreparedSql statement = result.getStatement();
+        boolean isUpdate = !statement.isReadOnly();
         if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
             // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
             boolean isSchemaChange = current.hasStructuralWrites() && !current.hasReadRows() && !statement.isDdl();
-            retry = new StatementRetry(connection, statement, parameters, result, snapshotNanos, isSchemaChange);
+            retry = new StatementRetry(
+                    connection, statement, parameters, allowsNewColumns, result, snapshotNanos, isSchemaChange);
         }
         hasRunUpdate |= context.hasRunModification(statement.getStatement());
         if (isUpdate) {
@@ -211,6 +231,23 @@ public final class Transaction {
         }
         executor.completeStatement(statement, parameters, current, result);
         return result;
+    }
+
+    /** A query whose current plan may write is admitted again, as an update, before it runs. */
+    private QueryResult admitAndRun(
+            PreparedSql prepared,
+            @Nullable Object[] parameters,
+            boolean allowsNewColumns,
+            boolean isUpdate,
+            ReadMode mode) {
+        RecordingTransaction current = admitStatement(isUpdate, mode);
+        QueryResult result = executor.<@Nullable QueryResult>runGuarded(current, mode, () -> {
+            PlannedExecution planned = executor.planStatement(prepared, allowsNewColumns, current);
+            return isUpdate || planned.getStatement().isReadOnly()
+                    ? runOnCurrentCandidates(planned, parameters, current)
+                    : null;
+        });
+        return result != null ? result : admitAndRun(prepared, parameters, allowsNewColumns, true, mode);
     }
 
     /** Declares a cursor for a query that is not read-only. Unlike {@link #execute}, it computes no row yet. */
@@ -504,8 +541,8 @@ public final class Transaction {
 
     /** Runs statement, and again on the latest state if its SKIP LOCKED has met rows that are newer than the snapshot. */
     private QueryResult runOnCurrentCandidates(
-            PreparedSql statement, @Nullable Object[] parameters, RecordingTransaction current) {
-        QueryResult result = executor.runStatement(statement, parameters, current);
+            PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
+        QueryResult result = executor.runStatement(planned, parameters, current);
         if (!current.hasOutdatedCandidates()
                 || !result.isBuffered()
                 || !context.isRepeatable()
@@ -517,7 +554,9 @@ public final class Transaction {
         context.undoStatement();
         current.beginStatement(mode);
         context.beginStatement(current, mode);
+        // Planning reads the catalog's version, so the snapshot does not advance beyond a schema change.
+        PlannedExecution repetition = executor.planStatement(planned.getStatement(), false, current);
         advanceSnapshot(current, mode);
-        return executor.runStatement(statement, parameters, current);
+        return executor.runStatement(repetition, parameters, current);
     }
 }

@@ -1,8 +1,8 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
-import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.ForwardingTransaction;
@@ -17,20 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class VolatileCursor implements StatementResult {
     static final String REPLAY_OBSTACLE = "the transaction has a cursor that calls a volatile function";
 
+    final PreparedSql query;
     private final RecordingTransaction owner;
     private final int declaredWriteCount;
     private final StatementResult source;
     private boolean hasFailed;
 
-    VolatileCursor(
-            SqlEngine sqlEngine,
-            PreparedSql query,
-            @Nullable Object[] parameters,
-            RecordingTransaction owner,
-            OriginContext context) {
+    VolatileCursor(PlannedExecution query, @Nullable Object[] parameters, RecordingTransaction owner) {
+        this.query = query.getStatement();
         this.owner = owner;
         this.declaredWriteCount = owner.getWriteCount();
-        this.source = sqlEngine.openCursor(query, parameters, new DeclaredState(), owner, context);
+        this.source = query.openCursor(parameters, new DeclaredState());
     }
 
     @Override

@@ -76,6 +76,11 @@ final class MessageWriter implements ResponseWriter {
     }
 
     @Override
+    public boolean isHeld(long position) {
+        return position >= basePosition + releasedLength;
+    }
+
+    @Override
     public void release() {
         releasedLength = buffer.size();
     }
@@ -87,7 +92,7 @@ final class MessageWriter implements ResponseWriter {
 
     @Override
     public void truncate(long position) {
-        if (position < basePosition + releasedLength) {
+        if (!isHeld(position)) {
             throw new IllegalStateException(
                     "position=%d precedes releasedPosition=%d".formatted(position, basePosition + releasedLength));
         }

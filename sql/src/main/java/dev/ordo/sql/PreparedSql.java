@@ -1,13 +1,20 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A prepared statement. It is thread-safe, shared between sessions, and outlives changes of the catalog. */
+/**
+ * A prepared statement. It is thread-safe, shared between sessions, and outlives changes of the catalog. Its description is
+ * immutable, and is that of the catalog, role and search path that it was prepared with.
+ */
 public interface PreparedSql {
+    String RESULT_TYPE_CHANGE_MESSAGE = "cached plan must not change result type";
+
     /** Returns the text given to {@code SqlEngine.prepare}. */
     String getText();
 
@@ -32,11 +39,27 @@ public interface PreparedSql {
     /** Returns whether this is a {@code DdlStatement}. A DO block or a function may change the catalog too. */
     boolean isDdl();
 
+    /** Plans the statement again if the catalog, the role or the search path has changed. */
+    PlannedExecution planExecution(KeyValueTransaction transaction, ExecutionContext context);
+
+    /** Throws 0A000 unless a client that knows this statement's columns can read the result of planned. */
+    default void checkResultType(PreparedSql planned) {
+        if (returnsRows() != planned.returnsRows()
+                || !ResultColumn.haveSameDescription(getColumns(), planned.getColumns())) {
+            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGE_MESSAGE);
+        }
+    }
+
     /**
      * Executes the statement, and plans it again first if the catalog, the role or the search path has changed.
      *
      * @param parameters one value of each of {@link #getParameterTypes}; not modified
-     * @throws dev.ordo.sql.error.SqlException 0A000 if the types of the result columns have changed
+     * @throws SqlException 0A000 if the names or types of the result columns have changed
      */
-    StatementResult execute(@Nullable Object[] parameters, KeyValueTransaction transaction, ExecutionContext context);
+    default StatementResult execute(
+            @Nullable Object[] parameters, KeyValueTransaction transaction, ExecutionContext context) {
+        PlannedExecution planned = planExecution(transaction, context);
+        checkResultType(planned.getStatement());
+        return planned.execute(parameters);
+    }
 }

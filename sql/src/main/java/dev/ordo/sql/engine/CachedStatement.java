@@ -1,29 +1,55 @@
 package dev.ordo.sql.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** A prepared statement with its most recent plan. */
+/** A prepared statement: an immutable description, and the most recent plan that any session has used for it. */
 final class CachedStatement implements PreparedSql {
+    /** A plan, and the statement with that plan's description. */
+    private record DescribedPlan(PlanVersion version, CachedStatement statement) {}
+
+    private record Planned(DescribedPlan described, Execution execution) implements PlannedExecution {
+        @Override
+        public PreparedSql getStatement() {
+            return described.statement;
+        }
+
+        @Override
+        public StatementResult execute(@Nullable Object[] parameters) {
+            return described.version.plan().execute(parameters, execution);
+        }
+
+        @Override
+        public StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader) {
+            return described.version.plan().openCursor(parameters, reader, execution);
+        }
+    }
+
     private final SqlEngine engine;
     private final String text;
     private final Statement statement;
     private final List<SqlType> parameterTypes;
-    private volatile PlanVersion version;
+    private final @Nullable List<ResultColumn> columns;
+    private final boolean isReadOnly;
+    private final int planningStepCount;
+
+    /** Shared with the statements that describe later plans, so that none of them retains an outdated plan. */
+    private final AtomicReference<DescribedPlan> latestPlan;
 
     CachedStatement(
             SqlEngine engine,
@@ -32,11 +58,25 @@ final class CachedStatement implements PreparedSql {
             List<SqlType> parameterTypes,
             StatementPlan plan,
             Execution execution) {
+        this(engine, text, statement, parameterTypes, plan, new AtomicReference<>());
+        latestPlan.set(new DescribedPlan(new PlanVersion(plan, execution), this));
+    }
+
+    private CachedStatement(
+            SqlEngine engine,
+            String text,
+            Statement statement,
+            List<SqlType> parameterTypes,
+            StatementPlan plan,
+            AtomicReference<DescribedPlan> latestPlan) {
         this.engine = engine;
         this.text = text;
         this.statement = statement;
         this.parameterTypes = parameterTypes;
-        this.version = new PlanVersion(plan, execution);
+        this.columns = plan.getColumns();
+        this.isReadOnly = plan.isReadOnly();
+        this.planningStepCount = plan.getPlanningStepCount();
+        this.latestPlan = latestPlan;
     }
 
     @Override
@@ -56,21 +96,17 @@ final class CachedStatement implements PreparedSql {
 
     @Override
     public boolean returnsRows() {
-        return version.plan().getColumns() != null;
+        return columns != null;
     }
 
     @Override
     public List<ResultColumn> getColumns() {
-        return getColumns(version);
-    }
-
-    private static List<ResultColumn> getColumns(PlanVersion version) {
-        return Objects.requireNonNullElse(version.plan().getColumns(), List.of());
+        return columns != null ? columns : List.of();
     }
 
     @Override
     public boolean isReadOnly() {
-        return version.plan().isReadOnly();
+        return isReadOnly;
     }
 
     @Override
@@ -79,38 +115,36 @@ final class CachedStatement implements PreparedSql {
     }
 
     @Override
-    public StatementResult execute(
-            @Nullable Object[] parameters, KeyValueTransaction transaction, ExecutionContext context) {
+    public PlannedExecution planExecution(KeyValueTransaction transaction, ExecutionContext context) {
         Execution execution = engine.createExecution(transaction, context);
-        return getPlan(execution).execute(parameters, execution);
+        return new Planned(getDescribedPlan(execution), execution);
     }
 
     int getPlanningStepCount() {
-        return version.plan().getPlanningStepCount();
+        return planningStepCount;
     }
 
     /** Returns the most recent plan if it is valid for execution, else null. */
     @Nullable
     StatementPlan findValidPlan(Execution execution) {
-        PlanVersion current = version;
+        PlanVersion current = requireNonNull(latestPlan.get()).version;
         return current.isValidFor(execution) ? current.plan() : null;
     }
 
     StatementPlan getPlan(Execution execution) {
-        PlanVersion current = version;
-        if (current.isValidFor(execution) || isDdl()) {
-            return current.plan();
-        }
-        StatementPlan plan = engine.getPlans().getPlan(text, parameterTypes, execution);
-        PlanVersion replacement = new PlanVersion(plan, execution);
-        if (!getTypeOids(replacement).equals(getTypeOids(current))) {
-            throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-        }
-        version = replacement;
-        return plan;
+        return getDescribedPlan(execution).version.plan();
     }
 
-    private static List<Integer> getTypeOids(PlanVersion version) {
-        return getColumns(version).stream().map(column -> column.type().oid()).toList();
+    private DescribedPlan getDescribedPlan(Execution execution) {
+        DescribedPlan current = requireNonNull(latestPlan.get());
+        if (current.version.isValidFor(execution) || isDdl()) {
+            return current;
+        }
+        StatementPlan plan = engine.getPlans().getPlan(text, parameterTypes, execution);
+        DescribedPlan replacement = new DescribedPlan(
+                new PlanVersion(plan, execution),
+                new CachedStatement(engine, text, statement, parameterTypes, plan, latestPlan));
+        latestPlan.set(replacement);
+        return replacement;
     }
 }

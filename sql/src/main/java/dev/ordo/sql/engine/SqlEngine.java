@@ -5,7 +5,6 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.SiteObjects;
-import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
@@ -92,17 +91,6 @@ public final class SqlEngine {
                 ? createPlanner(execution).planDml(create.query())
                 : ((CachedStatement) statement).getPlan(execution);
         return plan.bindRowFilter(parameters, execution);
-    }
-
-    /** Opens a query whose rows are computed one by one. It reads reader, and its volatile functions use transaction. */
-    public StatementResult openCursor(
-            PreparedSql query,
-            @Nullable Object[] parameters,
-            KeyValueTransaction reader,
-            KeyValueTransaction transaction,
-            ExecutionContext context) {
-        Execution execution = createExecution(transaction, context);
-        return ((CachedStatement) query).getPlan(execution).openCursor(parameters, reader, execution);
     }
 
     /** Opens an inserter for columnNames of table, or for all of its columns if the list is empty. */

@@ -1,0 +1,16 @@
+package dev.ordo.sql;
+
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with the plan for one transaction's catalog, role and search path. It can be started once. */
+public interface PlannedExecution {
+    /** Returns the statement as this plan describes it. */
+    PreparedSql getStatement();
+
+    /** As {@link PreparedSql#execute}, whatever the columns are now. */
+    StatementResult execute(@Nullable Object[] parameters);
+
+    /** Opens a query whose rows are computed one by one. It reads reader, and its volatile functions use the transaction. */
+    StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader);
+}
