@@ -11,6 +11,9 @@ public record Entry(long seqno, long view, long stableSeqno, Body body) {
     /** What an entry carries. */
     public sealed interface Body permits Payload, View, Configuration, Rejoin {}
 
+    /** The most that the format version and the seqno take, with which an encoding starts. */
+    public static final int PREFIX_BYTES = 11;
+
     private static final int FORMAT_VERSION = 1;
 
     /** An allowance for an entry's fields, and for its objects in memory. */
@@ -30,11 +33,26 @@ public record Entry(long seqno, long view, long stableSeqno, Body body) {
         return body instanceof View installedView ? installedView.previousView() : view;
     }
 
+    /** Returns a number that each forced reconfiguration raises. A seqno names one stable entry only within a generation. */
+    public static long getGeneration(long view) {
+        return LogPosition.getGeneration(view);
+    }
+
     /** Returns the versioned encoding. */
     public byte[] encode() {
         WireWriter writer = new WireWriter(estimateBytes()).writeByte(FORMAT_VERSION);
         EntryCodec.writeEntry(writer, this);
         return writer.toByteArray();
+    }
+
+    /** Returns the seqno of the entry whose encoding starts with the {@link #PREFIX_BYTES} of prefix, or 0 if none does. */
+    public static long peekSeqno(byte[] prefix) {
+        try {
+            WireReader reader = new WireReader(prefix);
+            return reader.readByte() == FORMAT_VERSION ? reader.readVarLong() : 0;
+        } catch (WireFormatException _) {
+            return 0;
+        }
     }
 
     /** Decodes the result of {@link #encode}, or throws {@link WireFormatException}. */

@@ -8,8 +8,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -17,63 +20,113 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the order from the archives of one or more sites. Each fills the others' gaps and damaged parts. */
 final class ArchiveReader implements Closeable {
-    private final Deque<ArchiveSegment> segments;
-    private ArchiveSegment.@Nullable EntryReader reader;
+    private final ArchiveHistory history;
+    private final Set<UUID> clusterIds = new LinkedHashSet<>();
+
+    /** The segments that start after the last entry that was read, by first seqno. */
+    private final Deque<SegmentHead> segments = new ArrayDeque<>();
+
+    /** For each site's directory, its last segment that has started. The first is the one that gave the last entry. */
+    private final LinkedHashMap<Path, SegmentCursor> cursorsByDirectory = new LinkedHashMap<>();
+
     private @Nullable Path lastFile;
-    private @Nullable UUID clusterId;
-    private @Nullable Entry lastEntry;
+    private @Nullable IOException lastError;
 
     ArchiveReader(List<Path> directories, long firstSeqno) throws IOException {
-        List<ArchiveSegment> allSegments = new ArrayList<>();
+        List<SegmentHead> heads = new ArrayList<>();
         for (Path directory : directories) {
-            allSegments.addAll(ArchiveSegment.listSegments(directory));
+            heads.addAll(SegmentHead.listHeads(directory, error -> lastError = error));
         }
-        allSegments.sort(Comparator.comparingLong(ArchiveSegment::firstSeqno));
-        segments = new ArrayDeque<>();
-        Set<Path> startedDirectories = new HashSet<>();
-        for (ArchiveSegment segment : allSegments.reversed()) {
-            if (segment.firstSeqno() > firstSeqno
-                    || startedDirectories.add(segment.file().resolveSibling("."))) {
-                segments.addFirst(segment);
-            }
-        }
+        heads.sort(Comparator.comparingLong(SegmentHead::seqno));
+        // A restored cluster may share the archive. Its segments start after those that continue its backup.
+        Map<Path, SegmentHead> startedHeads = new HashMap<>();
+        heads.stream()
+                .filter(head -> head.seqno() <= firstSeqno)
+                .forEach(head -> startedHeads.put(head.segment().getDirectory(), head));
+        heads.stream().filter(startedHeads::containsValue).forEach(head -> clusterIds.add(head.clusterId()));
+        heads.forEach(head -> clusterIds.add(head.clusterId()));
+        heads.removeIf(head -> !head.clusterId().equals(clusterIds.iterator().next()));
+        history = new ArchiveHistory(heads, error -> lastError = error);
+        heads.stream()
+                .filter(head -> history.containsEntry(head.generation(), head.seqno()))
+                .forEach(segments::add);
     }
 
     /** Returns the entry at seqno, which must not be below that of an earlier call. */
     Entry readEntry(long seqno) throws IOException {
-        while (lastEntry == null || lastEntry.seqno() != seqno) {
-            if (reader == null) {
-                reader = openNextSegment(seqno);
-            }
-            lastEntry = reader.readEntry();
-            if (lastEntry == null) {
-                reader.close();
-                reader = null;
-            } else if (clusterId == null) {
-                clusterId = reader.getClusterId();
-            } else if (!clusterId.equals(reader.getClusterId())) {
-                throw new IOException("the archive holds the clusters %s and %s; name the subdirectory of one"
-                        .formatted(clusterId, reader.getClusterId()));
+        while (!segments.isEmpty() && segments.getFirst().seqno() <= seqno) {
+            ArchiveSegment segment = segments.removeFirst().segment();
+            SegmentCursor replaced = cursorsByDirectory.put(segment.getDirectory(), new SegmentCursor(segment));
+            if (replaced != null) {
+                replaced.close();
             }
         }
-        return lastEntry;
+        for (SegmentCursor cursor : List.copyOf(cursorsByDirectory.values())) {
+            Entry entry = cursor.findEntry(seqno);
+            if (entry != null && history.containsEntry(Entry.getGeneration(entry.view()), seqno)) {
+                cursorsByDirectory.putFirst(cursor.segment.getDirectory(), cursor);
+                lastFile = cursor.segment.file();
+                return entry;
+            }
+        }
+        throw new IOException(describeGap(seqno));
     }
 
-    private ArchiveSegment.EntryReader openNextSegment(long seqno) throws IOException {
-        ArchiveSegment segment = segments.poll();
-        if (segment == null || segment.firstSeqno() > seqno) {
-            throw new IOException(
-                    "the archive has no intact entry at seqno=%d (last file read: %s): it is damaged or incomplete, or ends too soon after the target. Add another site's archive, or choose an earlier target"
-                            .formatted(seqno, Objects.toString(lastFile, "none")));
+    private String describeGap(long seqno) {
+        String description =
+                "the archive has no intact entry at seqno=%d (last file read: %s): it is damaged or incomplete, or ends too soon after the target. Add another site's archive, or choose an earlier target"
+                        .formatted(seqno, Objects.toString(lastFile, "none"));
+        if (history.lacksForcedView()) {
+            description +=
+                    ". It lacks the seqno of a recover-majority, so any earlier entry may be a discarded one; to use those, remove the later files";
         }
-        lastFile = segment.file();
-        return new ArchiveSegment.EntryReader(segment);
+        if (clusterIds.size() > 1) {
+            description += ". The archive holds the clusters %s; name the subdirectory of one".formatted(clusterIds);
+        }
+        return lastError == null ? description : description + ". A file is unreadable: " + lastError;
     }
 
     @Override
     public void close() throws IOException {
-        if (reader != null) {
-            reader.close();
+        for (SegmentCursor cursor : cursorsByDirectory.values()) {
+            cursor.close();
+        }
+    }
+
+    /** Opens its segment when it is first needed. */
+    private final class SegmentCursor implements Closeable {
+        private final ArchiveSegment segment;
+        private ArchiveSegment.@Nullable EntryReader reader;
+
+        /** Null before the first entry and after the last. */
+        private @Nullable Entry entry;
+
+        SegmentCursor(ArchiveSegment segment) {
+            this.segment = segment;
+        }
+
+        @Nullable
+        Entry findEntry(long seqno) {
+            try {
+                if (reader == null) {
+                    reader = new ArchiveSegment.EntryReader(segment);
+                    entry = reader.readEntry();
+                }
+                while (entry != null && entry.seqno() < seqno) {
+                    entry = reader.readEntry();
+                }
+            } catch (IOException e) {
+                lastError = e;
+                entry = null;
+            }
+            return entry != null && entry.seqno() == seqno ? entry : null;
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (reader != null) {
+                reader.close();
+            }
         }
     }
 }

@@ -17,6 +17,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ record ArchiveSegment(Path file, long firstSeqno) {
     private static final int FORMAT_VERSION = 1;
     private static final int SEQNO_DIGITS = 18;
     private static final int MAX_ENTRY_BYTES = 2 * Payload.MAX_DATA_BYTES;
+
+    /** More than a segment holds of the smallest entries. */
+    private static final int MAX_ENTRY_COUNT = 8 << 20;
 
     static ArchiveSegment resolveIn(Path directory, long firstSeqno) {
         return new ArchiveSegment(
@@ -72,20 +77,31 @@ record ArchiveSegment(Path file, long firstSeqno) {
         return (int) checksum.getValue();
     }
 
-    /** Reads a segment up to its first torn or damaged entry. */
+    Path getDirectory() {
+        return file.resolveSibling(".");
+    }
+
+    /** Reads the intact entries of a segment. It passes over torn and damaged ones, so its seqnos can have gaps. */
     static final class EntryReader implements Closeable {
+        private static final Pattern SITE_DIRECTORY =
+                Pattern.compile(".*/(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})/site-\\d+");
+
         private final Path file;
+        private final long firstSeqno;
         private final DataInputStream in;
         private @Nullable UUID clusterId;
 
         EntryReader(ArchiveSegment segment) throws IOException {
             file = segment.file();
+            firstSeqno = segment.firstSeqno();
             in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
         }
 
-        /** Valid once an entry has been read. */
+        /** Valid once an entry has been read. The header has no checksum, so the directory's name takes precedence. */
         UUID getClusterId() {
-            return Objects.requireNonNull(clusterId);
+            Matcher directory =
+                    SITE_DIRECTORY.matcher(String.valueOf(file.toAbsolutePath().getParent()));
+            return directory.matches() ? UUID.fromString(directory.group(1)) : Objects.requireNonNull(clusterId);
         }
 
         /** Returns null after the last intact entry. */
@@ -93,27 +109,48 @@ record ArchiveSegment(Path file, long firstSeqno) {
         Entry readEntry() throws IOException {
             try {
                 if (clusterId == null) {
-                    int version = in.readInt();
-                    if (version == 0) {
-                        return null; // A power loss has left the file's first block unwritten.
-                    }
-                    if (version != FORMAT_VERSION) {
-                        throw new IOException("%s has formatVersion=%d, but this release reads formatVersion=%d"
-                                .formatted(file, version, FORMAT_VERSION));
-                    }
-                    clusterId = new UUID(in.readLong(), in.readLong());
+                    readHeader();
                 }
-                int length = in.readInt();
-                int checksum = in.readInt();
-                if (length <= 0 || length > MAX_ENTRY_BYTES) {
-                    return null;
+                while (true) {
+                    in.mark(2 * Integer.BYTES + MAX_ENTRY_BYTES);
+                    int length = in.readInt();
+                    int checksum = in.readInt();
+                    if (length > 0 && length <= MAX_ENTRY_BYTES) {
+                        byte[] encoding = in.readNBytes(length);
+                        if (encoding.length == length && computeChecksum(encoding) == checksum) {
+                            return Entry.decode(encoding);
+                        }
+                    }
+                    in.reset();
+                    skipToPossibleEntry();
                 }
-                byte[] encoding = new byte[length];
-                in.readFully(encoding);
-                return computeChecksum(encoding) == checksum ? Entry.decode(encoding) : null;
             } catch (EOFException _) {
                 return null;
             }
+        }
+
+        private void readHeader() throws IOException {
+            int version = in.readInt();
+            // After a power loss, the file's first block can be unwritten.
+            if (version != FORMAT_VERSION && version != 0) {
+                throw new IOException("%s has formatVersion=%d, but this release reads formatVersion=%d"
+                        .formatted(file, version, FORMAT_VERSION));
+            }
+            clusterId = new UUID(in.readLong(), in.readLong());
+        }
+
+        /** Advances by at least a byte, to where a length, a checksum and the start of an entry of this segment may follow. */
+        private void skipToPossibleEntry() throws IOException {
+            byte[] prefix = new byte[Entry.PREFIX_BYTES];
+            long seqno;
+            do {
+                in.skipNBytes(1);
+                in.mark(2 * Integer.BYTES + prefix.length + 1);
+                in.readLong();
+                in.readNBytes(prefix, 0, prefix.length);
+                in.reset();
+                seqno = Entry.peekSeqno(prefix);
+            } while (seqno < firstSeqno || seqno - firstSeqno > MAX_ENTRY_COUNT);
         }
 
         @Override

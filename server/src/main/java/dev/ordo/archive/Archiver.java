@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.log.StateFile;
 import dev.ordo.replica.AppliedLog;
-import dev.ordo.server.config.PrivateFiles;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
@@ -13,12 +12,16 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,7 @@ public final class Archiver implements Closeable {
     private static final long MAX_UNSYNCED_BYTES = 4 << 20;
 
     private final Path directory;
+    private final ArchiveContinuity continuity;
     private final UUID clusterId;
     private final AppliedLog log;
     private final LongConsumer progressListener;
@@ -42,19 +46,32 @@ public final class Archiver implements Closeable {
     private final Thread thread;
     private long nextSeqno;
 
-    /** Starts to archive. progressListener gets the last durable seqno. */
+    /** Identifies the directory in which the end of the archive was found. */
+    private @Nullable Object directoryKey;
+
+    /** The position of the site's store when it started. */
+    private final long startSeqno;
+
+    private final long startView;
+
+    /** Starts to archive. startView is that of log's last entry. progressListener gets the last durable seqno. */
     public Archiver(
             Path archive,
+            Path dataDirectory,
             UUID clusterId,
             int siteId,
             AppliedLog log,
+            long startView,
             LongConsumer progressListener,
             ThreadFactory threadFactory) {
-        this.directory = archive.resolve(clusterId.toString()).resolve("site-" + siteId);
+        this.directory = archive.toAbsolutePath().resolve(clusterId.toString()).resolve("site-" + siteId);
+        this.continuity = new ArchiveContinuity(directory, dataDirectory);
         this.clusterId = clusterId;
         this.log = log;
         this.progressListener = progressListener;
-        this.nextSeqno = log.getLastSeqno() + 1;
+        this.startSeqno = log.getLastSeqno();
+        this.startView = startView;
+        this.nextSeqno = startSeqno + 1;
         progressListener.accept(0);
         thread = threadFactory.newThread(this::runArchiver);
         thread.start();
@@ -63,7 +80,7 @@ public final class Archiver implements Closeable {
     private void runArchiver() {
         do {
             try {
-                PrivateFiles.createDirectories(directory);
+                continuity.createDirectory();
                 StateFile.syncPath(directory.resolve(".."));
                 StateFile.syncPath(directory.resolve("../.."));
                 seekArchiveEnd();
@@ -78,15 +95,33 @@ public final class Archiver implements Closeable {
     }
 
     private void seekArchiveEnd() throws IOException {
-        List<ArchiveSegment> segments = ArchiveSegment.listSegments(directory);
-        if (!segments.isEmpty()) {
-            rewriteDurably(segments.getLast().file());
-            nextSeqno = segments.getLast().firstSeqno();
-            try (var reader = new ArchiveSegment.EntryReader(segments.getLast())) {
-                while (reader.readEntry() != null) {
-                    nextSeqno++;
-                }
+        directoryKey = readDirectoryKey();
+        List<SegmentHead> heads = SegmentHead.listHeads(
+                directory, error -> LOGGER.error("Cannot read an archive file: {}", error.toString()));
+        ArchiveSegment lostSegment = continuity.getLastSegment();
+        if (!heads.isEmpty()) {
+            seekSegmentEnd(Collections.max(heads, SegmentHead.WRITE_ORDER));
+        } else if (lostSegment != null) {
+            nextSeqno = lostSegment.firstSeqno();
+        }
+    }
+
+    /** Continues after the last intact entry, or at the first damaged one if the log retains that. */
+    private void seekSegmentEnd(SegmentHead head) throws IOException {
+        rewriteDurably(head.segment().file());
+        nextSeqno = head.segment().firstSeqno();
+        long generation = head.generation();
+        try (var reader = new ArchiveSegment.EntryReader(head.segment())) {
+            for (Entry entry = reader.readEntry();
+                    entry != null && (entry.seqno() == nextSeqno || log.readEntries(nextSeqno) == null);
+                    entry = reader.readEntry()) {
+                nextSeqno = entry.seqno() + 1;
+                generation = Entry.getGeneration(entry.view());
             }
+        }
+        if (generation < Entry.getGeneration(startView)) {
+            // The site has copied its rows after a forced view, which has discarded the archive's last entries.
+            nextSeqno = Math.min(nextSeqno, startSeqno + 1);
         }
     }
 
@@ -112,8 +147,10 @@ public final class Archiver implements Closeable {
         if (entries == null || entries.isEmpty()) {
             return;
         }
-        try (var out = new FileOutputStream(
-                ArchiveSegment.resolveIn(directory, nextSeqno).file().toFile())) {
+        checkSameDirectory();
+        ArchiveSegment segment = ArchiveSegment.resolveIn(directory, nextSeqno);
+        try (var out = new FileOutputStream(segment.file().toFile())) {
+            continuity.recordSegment(segment);
             out.write(ArchiveSegment.encodeHeader(clusterId));
             StateFile.syncPath(directory);
             long syncedBytes = 0;
@@ -121,20 +158,36 @@ public final class Archiver implements Closeable {
                 out.write(ArchiveSegment.encodeEntries(entries));
                 nextSeqno += entries.size();
                 if (entries.isEmpty() || out.getChannel().position() - syncedBytes >= MAX_UNSYNCED_BYTES) {
-                    syncSegment(out);
+                    syncSegment(segment, out);
                     syncedBytes = out.getChannel().position();
                     if (awaitClose(entries.isEmpty() ? SYNC_INTERVAL : Duration.ZERO)) {
                         return;
                     }
                 }
             }
-            syncSegment(out);
+            syncSegment(segment, out);
         }
     }
 
-    private void syncSegment(FileOutputStream out) throws IOException {
+    private void syncSegment(ArchiveSegment segment, FileOutputStream out) throws IOException {
         out.getChannel().force(false);
-        progressListener.accept(nextSeqno - 1);
+        boolean isIncomplete = continuity.isIncomplete();
+        checkSameDirectory();
+        if (Files.size(segment.file()) < out.getChannel().position()) {
+            throw new IOException("file=%s has been replaced".formatted(segment.file()));
+        }
+        progressListener.accept(isIncomplete ? 0 : nextSeqno - 1);
+    }
+
+    /** A volume that is mounted or unmounted hides the files that were written so far. */
+    private void checkSameDirectory() throws IOException {
+        if (!Objects.equals(readDirectoryKey(), directoryKey)) {
+            throw new IOException("the directory has been replaced");
+        }
+    }
+
+    private @Nullable Object readDirectoryKey() throws IOException {
+        return Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
     }
 
     private boolean awaitClose(Duration timeout) {

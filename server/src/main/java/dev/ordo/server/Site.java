@@ -146,9 +146,13 @@ final class Site implements Node, SiteMonitor.Source {
                 .get(Setting.ARCHIVE_DIRECTORY)
                 .ifPresent(archive -> closer.register(new Archiver(
                         configuration.getFile().resolveSibling(archive),
+                        directory.getPath(),
                         configuration.getClusterId(),
                         configuration.getSiteId(),
                         appliedLog,
+                        Optional.ofNullable(readAppliedState(store))
+                                .map(OrderState::getView)
+                                .orElse(0L),
                         metrics::setArchivedSeqno,
                         threads.createFactory("archive"))));
         Feed feed = new Feed(
