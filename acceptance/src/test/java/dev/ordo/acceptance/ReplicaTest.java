@@ -2,14 +2,19 @@ package dev.ordo.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.ordo.cli.cluster.LocalCluster;
 import dev.ordo.cli.cluster.Polling;
+import dev.ordo.recovery.OfflineSite;
+import dev.ordo.recovery.PasswordReset;
 import dev.ordo.server.config.SiteConfiguration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Replicas as processes, through JDBC. {@code ordo fault-test --replicas} checks their histories. */
@@ -48,7 +53,20 @@ class ReplicaTest {
                 Jdbc.execute(replica, "INSERT INTO sales SELECT generate_series(1, 20000)");
                 Jdbc.execute(replica, "SELECT pg_advisory_lock(1)");
 
+                Jdbc.execute(site, "CREATE USER ann");
+                PasswordReset.writeRequest(SiteConfiguration.load(file), "ann", "new");
+                await().atMost(Duration.ofSeconds(60))
+                        .ignoreExceptions()
+                        .untilAsserted(() -> DriverManager.getConnection(
+                                        cluster.getEndpoint(List.of(1)).url(), "ann", "new")
+                                .close());
+
                 cluster.killSite(REPLICA_ID);
+                assertThatThrownBy(() -> OfflineSite.createBackup(
+                                SiteConfiguration.load(
+                                        cluster.getSiteDirectory(REPLICA_ID).resolve(SiteConfiguration.FILE_NAME)),
+                                nodes.getDirectory().resolve("backup")))
+                        .hasMessageContaining("the replica has crashed");
                 waitForUpstream(cluster, 1);
                 Jdbc.execute(replica, INSERT);
                 assertThat(Jdbc.execute(site, READ)).containsExactly("20021");

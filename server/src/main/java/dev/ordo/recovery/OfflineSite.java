@@ -4,6 +4,7 @@ import dev.ordo.log.StateFile;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,16 +25,32 @@ public final class OfflineSite {
         }
     }
 
-    /** Copies the stored rows to a backup in the new {@code outputDirectory}. It writes nothing to the store's disk. */
+    /** Writes a backup of all commits that the site holds to the new {@code outputDirectory}. */
     public static Backup createBackup(SiteConfiguration configuration, Path outputDirectory) throws IOException {
+        return createBackup(configuration, outputDirectory, false);
+    }
+
+    /** With isStale, it takes the stored rows without the log. It writes nothing to the store's disk. */
+    public static Backup createBackup(SiteConfiguration configuration, Path outputDirectory, boolean isStale)
+            throws IOException {
         Path store = findStore(configuration).getStore();
-        try (DataDirectory _ = DataDirectory.open(configuration)) {
+        try (DataDirectory directory = DataDirectory.open(configuration)) {
+            if (!isStale && Files.exists(directory.getUnflushedMarker())) {
+                throw new IOException(
+                        "the replica has crashed, and has no log of its last commits. Back up a site, or use --stale for the stored rows alone");
+            }
             return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), copy -> {
                 Files.createDirectory(copy);
                 for (Path file : CheckpointFile.listDirectory(store)) {
                     StateFile.syncPath(Files.copy(file, copy.resolve(file.getFileName())));
                 }
                 Lineage.clearOrigin(copy);
+                // Opening the copy deletes the table files that a crash has left unfinished.
+                if (isStale || configuration.getLocalSite().isReplica()) {
+                    RocksStore.open(copy, StoreFiles.OFFLINE_OPTIONS).close();
+                } else {
+                    LogReplay.applyLog(directory, copy);
+                }
                 StateFile.syncPath(copy);
             });
         }

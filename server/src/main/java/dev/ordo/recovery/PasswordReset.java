@@ -1,5 +1,8 @@
 package dev.ordo.recovery;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.SiteConfiguration;
@@ -12,12 +15,17 @@ import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.SystemClient;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.TransactionOptions;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +35,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class PasswordReset {
     private static final Logger LOG = LoggerFactory.getLogger(PasswordReset.class);
+    private static final String CLAIMED_SUFFIX = ".claimed";
+    private static final Pattern FILE_NAME = Pattern.compile("password-reset(_\\p{XDigit}+)?(\\.claimed)?");
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private PasswordReset() {}
 
@@ -36,19 +47,59 @@ public final class PasswordReset {
         if (password.isEmpty()) {
             throw new ConfigurationException("the password must not be empty");
         }
-        Path file = getRequestFile(configuration);
+        Path file = configuration
+                .getDataDirectory()
+                .resolve("password-reset_" + Hashing.sha256().hashString(userName, StandardCharsets.UTF_8));
         StateFile.writePortable(
                 file, (ScramVerifier.create(password).format() + " " + userName).getBytes(StandardCharsets.UTF_8));
         Files.setOwner(file, Files.getOwner(configuration.getDataDirectory()));
     }
 
-    /** Commits the request and deletes it. After a failure, the request stays for the next call. */
+    /** Calls {@link #applyPendingRequest} on a new thread, until the result is closed. */
+    public static Closeable startPolling(SiteConfiguration configuration, Engine engine, ThreadFactory threadFactory) {
+        Thread thread = threadFactory.newThread(() -> {
+            try {
+                while (true) {
+                    Thread.sleep(POLL_INTERVAL);
+                    applyPendingRequest(configuration, engine);
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        thread.start();
+        return () -> {
+            thread.interrupt();
+            Uninterruptibles.joinUninterruptibly(thread);
+        };
+    }
+
+    /** Commits each user's request and deletes it. After a failure, the request stays for the next call. */
     static void applyPendingRequest(SiteConfiguration configuration, Engine engine) throws InterruptedException {
-        Path file = getRequestFile(configuration);
-        if (!engine.isCurrent() || !Files.exists(file)) {
+        if (!engine.isCurrent()) {
             return;
         }
+        String[] names = configuration
+                .getDataDirectory()
+                .toFile()
+                .list((_, name) -> FILE_NAME.matcher(name).matches());
+        // The one file of earlier releases sorts first.
+        for (String name : ImmutableSortedSet.copyOf(Objects.requireNonNullElse(names, new String[0]))) {
+            applyRequest(
+                    configuration, engine, configuration.getDataDirectory().resolve(name.replace(CLAIMED_SUFFIX, "")));
+        }
+    }
+
+    /** Renames requestFile first, so that a newer request of its user, written meanwhile, is not deleted with it. */
+    private static void applyRequest(SiteConfiguration configuration, Engine engine, Path requestFile)
+            throws InterruptedException {
+        Path file = requestFile.resolveSibling(requestFile.getFileName() + CLAIMED_SUFFIX);
         try {
+            if (Files.exists(requestFile)) {
+                StoreDirectories.moveDurably(requestFile, file);
+            } else if (!Files.exists(file)) {
+                return;
+            }
             String[] fields = new String(StateFile.read(file).bytes(), StandardCharsets.UTF_8).split(" ", 2);
             if (engine.getCatalog().findRole(fields[1]) == null) {
                 LOG.error("Cannot reset the password: user {} does not exist", Identifiers.quote(fields[1]));
@@ -90,9 +141,5 @@ public final class PasswordReset {
                 transaction.rollback();
             }
         }
-    }
-
-    private static Path getRequestFile(SiteConfiguration configuration) {
-        return configuration.getDataDirectory().resolve("password-reset");
     }
 }

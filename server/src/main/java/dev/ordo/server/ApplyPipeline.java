@@ -229,7 +229,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
                 Slot slot = batch.slots().get(index);
                 progress = new Progress(slot.entry(), System.nanoTime());
-                if (skip.isSkipped(slot.entry()) && !awaitSkipVotes()) {
+                if (skip.needsVotes(slot.entry()) && !awaitSkipVotes(slot.entry())) {
                     return;
                 }
                 if (!unpublishedEntries.isEmpty() && !slot.decoded().isDone()) {
@@ -260,12 +260,16 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     }
 
     /** Returns false if the pipeline is closed first. */
-    private boolean awaitSkipVotes() {
+    private boolean awaitSkipVotes(Entry entry) {
         skip.castVote();
         while (!isClosed && !skip.listAwaitedSiteIds().isEmpty()) {
             Uninterruptibles.sleepUninterruptibly(VOTE_POLL_INTERVAL);
         }
-        return !isClosed;
+        if (isClosed) {
+            return false;
+        }
+        skip.skippedEntries.addEntry(entry);
+        return true;
     }
 
     private void applyEntry(Slot slot) {

@@ -1,12 +1,11 @@
 package dev.ordo.server;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.ordo.broadcast.Entry;
-import dev.ordo.broadcast.Payload;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.SkippedEntries;
 import dev.ordo.replica.AppliedLog;
-import dev.ordo.sql.codec.ByteWriter;
-import dev.ordo.statemachine.MessageCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +28,7 @@ final class EntrySkip {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntrySkip.class);
 
     final FailedEntryFile failedEntry;
+    final SkippedEntries skippedEntries;
 
     private final Path voteFile;
     private final long configuredSeqno;
@@ -47,6 +47,7 @@ final class EntrySkip {
         this.peerIdSupplier = peerIdSupplier;
         voteFile = directory.resolve("skip-" + configuredSeqno);
         failedEntry = new FailedEntryFile(directory);
+        skippedEntries = new SkippedEntries(directory);
         hasVoted = Files.exists(voteFile);
         agreeingSiteIds.addAll(absentSiteIds);
     }
@@ -66,24 +67,17 @@ final class EntrySkip {
     }
 
     boolean isSkipped(Entry entry) {
-        return entry.seqno() == configuredSeqno;
+        return entry.seqno() == configuredSeqno || skippedEntries.containsEntry(entry);
+    }
+
+    /** Returns whether entry is to be skipped, and the sites have not yet agreed on that. */
+    boolean needsVotes(Entry entry) {
+        return entry.seqno() == configuredSeqno && !skippedEntries.containsEntry(entry);
     }
 
     /** Returns entry, without its messages if it is to be skipped. */
     Entry filterEntry(Entry entry) {
-        if (!isSkipped(entry) || !(entry.body() instanceof Payload payload)) {
-            return entry;
-        }
-        return new Entry(
-                entry.seqno(),
-                entry.view(),
-                entry.stableSeqno(),
-                new Payload(
-                        payload.originSiteId(),
-                        payload.incarnation(),
-                        payload.counter(),
-                        payload.startsEpoch(),
-                        MessageCodec.encodeBatch(0, new ByteWriter())));
+        return isSkipped(entry) ? SkippedEntries.removeMessages(entry) : entry;
     }
 
     /** Records durably that this site has applied everything before the entry, and not the entry. */
@@ -102,10 +96,10 @@ final class EntrySkip {
         LOGGER.warn("Skipping the entry with seqno={} once all sites have voted for that", configuredSeqno);
     }
 
-    /** Sends the vote, if this site has cast it, to each peer. */
+    /** Sends this site's votes to each peer, which may still wait at an entry that this site has skipped. */
     void sendVote(BiConsumer<Integer, byte[]> sender) {
-        if (hasVoted) {
-            peerIdSupplier.get().forEach(peerId -> sender.accept(peerId, Longs.toByteArray(configuredSeqno)));
+        for (long seqno : Sets.union(skippedEntries.getSeqnos(), hasVoted ? Set.of(configuredSeqno) : Set.<Long>of())) {
+            peerIdSupplier.get().forEach(peerId -> sender.accept(peerId, Longs.toByteArray(seqno)));
         }
     }
 

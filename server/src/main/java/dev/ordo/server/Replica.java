@@ -7,7 +7,9 @@ import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.log.StateFile;
 import dev.ordo.pgwire.PgServer;
+import dev.ordo.recovery.PasswordReset;
 import dev.ordo.recovery.Recovery;
 import dev.ordo.recovery.ReplicaTransfer;
 import dev.ordo.recovery.ReplicaVerifier;
@@ -37,6 +39,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -76,7 +79,12 @@ final class Replica implements Node, Follower.Listener {
         address = configuration.getLocalSite();
         Duration failureTimeout = configuration.get(Setting.FAILURE_TIMEOUT);
         store = Site.openStore(configuration, directory);
-        closer.register(store::close);
+        closer.register(() -> {
+            store.close();
+            Files.deleteIfExists(directory.getUnflushedMarker());
+        });
+        Files.write(directory.getUnflushedMarker(), new byte[0]);
+        StateFile.syncPath(directory.getPath());
         OrderState state = Site.readAppliedState(store);
 
         EventLoopGroup laneLoops =
@@ -164,6 +172,7 @@ final class Replica implements Node, Follower.Listener {
         SystemScheduler monitor = new SystemScheduler("monitor", threads);
         closer.register(monitor::close);
         sampleMetrics(metrics, monitor);
+        closer.register(PasswordReset.startPolling(configuration, engine, threads.createFactory("password-reset")));
     }
 
     private void deliverEntries(List<Entry> entries) {

@@ -137,6 +137,21 @@ class ApplyPipelineTest {
     }
 
     @Test
+    void keepsSkippingAnEntryAfterTheSettingNamesAnother() {
+        pipeline.close();
+        new FailedEntryFile(directory).recordFailure(SKIPPED_SEQNO);
+        for (long configuredSeqno : List.of(SKIPPED_SEQNO, SKIPPED_SEQNO + 5)) {
+            startPipeline(configuredSeqno);
+            skip.handleVote(2, Longs.toByteArray(configuredSeqno));
+            skip.handleVote(3, Longs.toByteArray(configuredSeqno));
+            deliverThroughSkippedSeqno(new byte[] {99});
+            pipeline.deliverUniform(SKIPPED_SEQNO + 1);
+            waitForPublication(SKIPPED_SEQNO + 1);
+            pipeline.close();
+        }
+    }
+
+    @Test
     void refusesToSkipAnEntryThatHasNotFailed() {
         deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
         skip.handleVote(2, Longs.toByteArray(SKIPPED_SEQNO));

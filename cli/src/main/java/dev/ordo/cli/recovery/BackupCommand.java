@@ -31,13 +31,16 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions connection;
 
-    @Option(names = "--stale", description = "Needs no majority, and takes the commits that the site has applied.")
+    @Option(
+            names = "--stale",
+            description =
+                    "Needs no majority, and takes the commits that the site has applied. With --config, it omits the log.")
     boolean isStale;
 
     @Option(
             names = "--config",
             paramLabel = "FILE",
-            description = "Copies the stored rows of this stopped site instead. NAME is then a path.")
+            description = "Reads the store and the log of this stopped site instead. NAME is then a path.")
     @Nullable
     Path configurationFile;
 
@@ -47,7 +50,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         Backup.Summary summary = configurationFile != null
-                ? OfflineSite.createBackup(SiteConfiguration.load(configurationFile), Path.of(name))
+                ? OfflineSite.createBackup(SiteConfiguration.load(configurationFile), Path.of(name), isStale)
                         .getSummary()
                 : new ObjectMapper()
                         .readValue(

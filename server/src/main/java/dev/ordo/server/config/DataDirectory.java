@@ -140,6 +140,11 @@ public final class DataDirectory implements Closeable {
         return path.resolve("vote");
     }
 
+    /** Returns the file that exists from a replica's start until it has flushed its store at a stop. */
+    public Path getUnflushedMarker() {
+        return path.resolve("unflushed");
+    }
+
     public Path getIncarnationFile() {
         return path.resolve("incarnations");
     }

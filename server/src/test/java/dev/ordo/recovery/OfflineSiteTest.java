@@ -1,0 +1,101 @@
+package dev.ordo.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.ordo.server.TestSites;
+import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that work on the files of a stopped site. */
+class OfflineSiteTest {
+    @TempDir
+    Path directory;
+
+    private TestSites sites;
+    private SiteConfiguration configuration;
+    private Path store;
+
+    /** Leaves a site as after a crash before its first flush: its commits are only in the log. */
+    @BeforeEach
+    void crashSite() throws Exception {
+        sites = new TestSites(directory, 1, Map.of());
+        configuration = sites.getConfiguration(1);
+        store = new StoreDirectories(configuration.getDataDirectory()).getStore();
+        Backup foundingState = OfflineSite.createBackup(configuration, directory.resolve("founding"));
+        sites.startAll();
+        try (Connection connection = sites.connect(1);
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE USER ann PASSWORD 'old'");
+            statement.execute("CREATE USER bob PASSWORD 'old'");
+        }
+        sites.stopSite(1);
+        StoreDirectories.deleteRecursively(store);
+        foundingState.copyStore(store, false);
+    }
+
+    @AfterEach
+    void stopSites() throws IOException {
+        sites.close();
+    }
+
+    @Test
+    void backupHasTheCommitsOfTheLogOrFails() throws IOException {
+        OfflineSite.createBackup(configuration, directory.resolve("complete"));
+        Catalog catalog = StoreFiles.readStore(
+                directory.resolve("complete/store"),
+                state -> new CatalogStore(List.of()).load(new BufferedTransaction(state, ReadMode.BLOCKING)));
+        assertThat(catalog.findRole("bob")).isNotNull();
+
+        StoreDirectories.deleteRecursively(configuration.getDataDirectory().resolve("log"));
+        assertThatThrownBy(() -> OfflineSite.createBackup(configuration, directory.resolve("stale")))
+                .hasMessageContaining("--stale");
+        assertThat(OfflineSite.createBackup(configuration, directory.resolve("stale"), true)
+                        .getSummary()
+                        .seqno())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void backupOmitsAnUnfinishedTableFile() throws IOException {
+        Files.write(store.resolve("000099.sst"), new byte[100]);
+        for (boolean isStale : List.of(false, true)) {
+            Path output = directory.resolve("backup-" + isStale);
+            OfflineSite.createBackup(configuration, output, isStale);
+            assertThat(output.resolve("store/000099.sst")).doesNotExist();
+        }
+    }
+
+    @Test
+    void resetsThePasswordsOfSeveralUsers() throws IOException {
+        PasswordReset.writeRequest(configuration, "ann", "replaced");
+        PasswordReset.writeRequest(configuration, "ann", "new");
+        PasswordReset.writeRequest(configuration, "bob", "new");
+        sites.startAll();
+        String url = "jdbc:postgresql://127.0.0.1:%d/ordo"
+                .formatted(configuration.getLocalSite().clientPort());
+        for (String userName : List.of("ann", "bob")) {
+            await().atMost(TestSites.TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() ->
+                            DriverManager.getConnection(url, userName, "new").close());
+        }
+    }
+}
