@@ -11,6 +11,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Lsns;
+import dev.ordo.statemachine.PublicationHistory;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.statemachine.StreamRecord;
@@ -18,6 +19,7 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.SnapshotExpiredException;
+import dev.ordo.transaction.MemoryReservation;
 import dev.ordo.transaction.ReplicationSlots;
 import dev.ordo.transaction.SlotLease;
 import java.time.Instant;
@@ -44,6 +46,18 @@ public final class ChangeSender {
     private static final long MAX_UNAWAITED_OUTPUT_BYTES = 128 << 10;
     private static final long FIRST_NORMAL_XID = 3;
 
+    /** A part's size is unknown before it is read, and it can hold an old and a new row of the largest size. */
+    private static final long MAX_PART_BYTES = 8 << 20;
+
+    /** A part is held as a block of the store, as bytes and as records. */
+    private static final long PART_COPY_COUNT = 3;
+
+    /** For this long, the sender waits for memory that other consumers and transactions hold. */
+    private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Each encoder has its own copy of its table's enums. */
+    private static final int MAX_CACHED_LABEL_COUNT = 20_000;
+
     private final SessionContext context;
     private final TransactionBlock block;
     private final ReplicationSlots slots;
@@ -51,6 +65,10 @@ public final class ChangeSender {
     private final ReplicationCommand.StartReplication command;
     private final Map<Integer, RelationEncoder> encodersByOid = new HashMap<>();
     private final Set<Integer> describedOids = new HashSet<>();
+
+    /** The current transaction's rewrites that are sent as updates or, as in PostgreSQL, not at all. */
+    private final Map<Integer, StreamRecord.Rewrite> untruncatedRewritesByOid = new HashMap<>();
+
     private ByteWriter message = new ByteWriter();
 
     /** The end of the last part that was read. */
@@ -58,6 +76,19 @@ public final class ChangeSender {
 
     /** The end of the last transaction that was read completely. */
     private long sentPosition;
+
+    /** The position of the last record that was sent. A part is read again after a wait for memory. */
+    private long recordPosition;
+
+    /** Is empty between batches: the output buffer counts toward the session. */
+    private final MemoryReservation memory;
+
+    private long reservedBytes;
+
+    /** When the sender last had the memory for a part or a whole batch. */
+    private long progressNanos = System.nanoTime();
+
+    private int cachedLabelCount;
 
     private boolean hasSentBegin;
 
@@ -85,8 +116,9 @@ public final class ChangeSender {
         this.slots = slots;
         this.lease = lease;
         this.command = command;
-        checkCatalog();
+        this.memory = context.engine.createMemoryReservation();
         try (Snapshot snapshot = slots.acquireSnapshot()) {
+            checkCatalog(snapshot);
             long endPosition = StreamLog.readEndPosition(snapshot);
             if (command.position() > endPosition) {
                 throw new SqlException(
@@ -95,9 +127,15 @@ public final class ChangeSender {
                                         .formatted(Lsns.format(command.position()), Lsns.format(endPosition)))
                         .withHint("The consumer has changes that this cluster lacks. Start again from a new snapshot.");
             }
-            readPosition = StreamLog.findTransactionStart(
-                    snapshot,
-                    Math.max(command.position(), lease.readSlot(snapshot).confirmedPosition()));
+            long confirmedPosition = lease.readSlot(snapshot).confirmedPosition();
+            if (command.position() > confirmedPosition && StreamLog.isInGap(snapshot, command.position())) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "the start position %s is among the commits that the recovery from a lost majority gave up"
+                                        .formatted(Lsns.format(command.position())))
+                        .withHint("The consumer has changes that this cluster lacks. Start again from a new snapshot.");
+            }
+            readPosition = StreamLog.findTransactionStart(snapshot, Math.max(command.position(), confirmedPosition));
             sentPosition = readPosition;
         }
     }
@@ -128,15 +166,31 @@ public final class ChangeSender {
     Suspension sendChanges(ReadMode mode) {
         context.checkInterrupted();
         boolean isExhausted = context.engine.getAppliedSeqno() == exhaustedSeqno;
+        boolean lacksMemory = false;
         if (!isExhausted) {
             if (mode == ReadMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
-            isExhausted = sendBatch();
+            try {
+                reserveMemory(MAX_PART_BYTES);
+                isExhausted = sendBatch();
+            } catch (SqlException e) {
+                if (e.state() != SqlState.OUT_OF_MEMORY || System.nanoTime() - progressNanos > MEMORY_TIMEOUT_NANOS) {
+                    throw e;
+                }
+                lacksMemory = true;
+            } finally {
+                memory.resize(0);
+                reservedBytes = 0;
+            }
+        }
+        if (!lacksMemory) {
+            progressNanos = System.nanoTime();
         }
         sendKeepaliveIfDue();
         block.releaseOutput();
-        if (isExhausted && context.writer.getPosition() - awaitedOutputPosition < MAX_UNAWAITED_OUTPUT_BYTES) {
+        if ((isExhausted || lacksMemory)
+                && context.writer.getPosition() - awaitedOutputPosition < MAX_UNAWAITED_OUTPUT_BYTES) {
             return new Suspension.Completion(slots.createTimer(POLL_INTERVAL_NANOS));
         }
         awaitedOutputPosition = context.writer.getPosition();
@@ -147,7 +201,7 @@ public final class ChangeSender {
     private boolean sendBatch() {
         try (Snapshot snapshot = slots.acquireSnapshot();
                 Cursor parts = StreamLog.scanParts(snapshot, readPosition)) {
-            checkCatalog();
+            checkCatalog(snapshot);
             lease.readSlot(snapshot);
             long batchEndPosition = readPosition + MAX_BATCH_BYTES;
             while (!context.writer.isFull() && readPosition < batchEndPosition) {
@@ -168,29 +222,50 @@ public final class ChangeSender {
         }
     }
 
-    private void checkCatalog() {
-        Catalog catalog = context.engine.getCatalog();
+    /** Raises the reservation of the current batch to byteCount, or throws 53200. */
+    private void reserveMemory(long byteCount) {
+        if (byteCount > reservedBytes) {
+            memory.resize(byteCount);
+            reservedBytes = byteCount;
+        }
+    }
+
+    private void checkCatalog(Snapshot snapshot) {
+        Catalog catalog = slots.loadCatalog(snapshot);
         slots.checkPrivilege(catalog);
         command.publicationNames().forEach(name -> Publication.getByName(catalog, name));
     }
 
     private void sendPart(StreamLog.Part part, Snapshot snapshot) {
+        long partBytes = PART_COPY_COUNT * part.records().remaining();
+        reserveMemory(partBytes);
         while (part.records().hasRemaining()) {
             long position = part.getRecordPosition();
-            switch (StreamRecord.decode(part.records())) {
+            StreamRecord streamRecord = StreamRecord.decode(part.records());
+            if (position <= recordPosition) {
+                continue;
+            }
+            switch (streamRecord) {
                 case StreamRecord.Redefinition(int tableOid) -> {
                     encodersByOid.remove(tableOid);
                     describedOids.remove(tableOid);
                 }
+                case StreamRecord.Rewrite rewrite -> {
+                    if ((rewrite.keepsKeys() && !rewrite.isTruncatable())
+                            || !getEncoder(rewrite.tableOid(), part.transactionStart(), snapshot)
+                                    .isPublished(Publication.Operation.TRUNCATE)) {
+                        untruncatedRewritesByOid.put(rewrite.tableOid(), rewrite);
+                    }
+                }
                 case StreamRecord.RowChange change -> {
-                    RelationEncoder encoder = prepareTable(change.tableOid(), change.operation(), part, snapshot);
-                    if (encoder != null) {
-                        encoder.encodeChange(change, beginMessage(position));
-                        context.writer.writeCopyData(message);
+                    StreamRecord.Rewrite rewrite = untruncatedRewritesByOid.get(change.tableOid());
+                    if (rewrite == null || rewrite.keepsKeys()) {
+                        sendChange(rewrite == null ? change : change.toUpdate(), position, part, partBytes, snapshot);
                     }
                 }
                 case StreamRecord.Truncation(List<Integer> tableOids) -> {
                     List<Integer> publishedOids = tableOids.stream()
+                            .filter(oid -> !untruncatedRewritesByOid.containsKey(oid))
                             .filter(oid -> prepareTable(oid, Publication.Operation.TRUNCATE, part, snapshot) != null)
                             .toList();
                     if (!publishedOids.isEmpty()) {
@@ -203,7 +278,9 @@ public final class ChangeSender {
                     }
                 }
             }
+            recordPosition = position;
         }
+        progressNanos = System.nanoTime();
         readPosition = part.endPosition();
         if (part.isLast()) {
             if (hasSentBegin) {
@@ -211,17 +288,24 @@ public final class ChangeSender {
                 context.writer.writeCopyData(message.writeLong(readPosition).writeLong(part.timestamp()));
             }
             hasSentBegin = false;
+            untruncatedRewritesByOid.clear();
             sentPosition = readPosition;
+        }
+    }
+
+    private void sendChange(
+            StreamRecord.RowChange change, long position, StreamLog.Part part, long partBytes, Snapshot snapshot) {
+        RelationEncoder encoder = prepareTable(change.tableOid(), change.operation(), part, snapshot);
+        if (encoder != null) {
+            encoder.encodeChange(change, beginMessage(position), byteCount -> reserveMemory(partBytes + byteCount));
+            context.writer.writeCopyData(message);
         }
     }
 
     /** Returns null unless the consumer gets operation on the table. Otherwise it sends what must precede that. */
     private @Nullable RelationEncoder prepareTable(
             int tableOid, Publication.Operation operation, StreamLog.Part part, Snapshot snapshot) {
-        RelationEncoder encoder = encodersByOid.computeIfAbsent(
-                tableOid,
-                _ -> new RelationEncoder(
-                        StreamLog.readTable(snapshot, tableOid, part.transactionStart()), command, block.valueContext));
+        RelationEncoder encoder = getEncoder(tableOid, part.transactionStart(), snapshot);
         if (!encoder.isPublished(operation)) {
             return null;
         }
@@ -236,6 +320,25 @@ public final class ChangeSender {
             encoder.encodeDefinition()
                     .forEach(definition ->
                             context.writer.writeCopyData(beginMessage(0).writeBytes(definition.toByteArray())));
+        }
+        return encoder;
+    }
+
+    private RelationEncoder getEncoder(int tableOid, long transactionStart, Snapshot snapshot) {
+        RelationEncoder encoder = encodersByOid.get(tableOid);
+        if (encoder == null) {
+            if (cachedLabelCount > MAX_CACHED_LABEL_COUNT) {
+                encodersByOid.clear();
+                cachedLabelCount = 0;
+            }
+            encoder = new RelationEncoder(
+                    StreamLog.readTable(snapshot, tableOid, transactionStart),
+                    PublicationHistory.resolveNames(
+                            snapshot, slots.loadCatalog(snapshot), command.publicationNames(), transactionStart),
+                    command.isBinary(),
+                    block.valueContext);
+            encodersByOid.put(tableOid, encoder);
+            cachedLabelCount += encoder.countEnumLabels();
         }
         return encoder;
     }

@@ -75,6 +75,7 @@ public final class ClientSessionFactory {
         boolean isReplication = StartupOptions.isReplication(parameters);
         if (isReplication) {
             engine.openSlots(context).checkPrivilege(engine.getCatalog());
+            engine.openSlots(context).checkAvailable();
         }
         engine.getSessions().register(activity, user.isSuperuser() ? -1 : user.getMaxSessionCount());
         return new ClientSession(context, statementCount, isReplication);

@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class CapturedTables {
     /** The search of more reads would cost more than reading the row. */
     private static final int MAX_SEARCHED_READ_COUNT = 64;
+
+    /** A schema change stores the old and the new definitions, which must fit into a transaction's third of the heap. */
+    private static final int DEFINITIONS_HEAP_DIVISOR = 6;
 
     /** needsOldRow is false if a row's key holds its replica identity. */
     record Entry(PublishedTable published, boolean needsOldRow) {
@@ -46,11 +50,11 @@ public final class CapturedTables {
         }
     }
 
-    private final Catalog catalog;
+    final Catalog catalog;
     private final Map<Integer, Entry> entriesByStorageId = new HashMap<>();
     final Map<Integer, PublishedTable> tablesByOid = new TreeMap<>();
 
-    CapturedTables(Catalog catalog) {
+    public CapturedTables(Catalog catalog) {
         this.catalog = catalog;
         for (PublishedTable published : PublishedTable.listAll(catalog)) {
             Table table = published.table();
@@ -61,6 +65,56 @@ public final class CapturedTables {
             entriesByStorageId.put(table.storageId(), new Entry(published, !isIdentityInKey));
             tablesByOid.put(table.oid(), published);
         }
+    }
+
+    public boolean isEmpty() {
+        return tablesByOid.isEmpty();
+    }
+
+    public boolean isForCatalog(Catalog other) {
+        return catalog.getVersion().equals(other.getVersion());
+    }
+
+    /** Throws 54000 if the stream's definitions of these tables, as state stores them, are too large for heap. */
+    public void checkDefinitionSize(StoreReader state, HeapSizeTable.Heap heap) {
+        long byteCount = 0;
+        for (PublishedTable table : tablesByOid.values()) {
+            byteCount += table.encode(new BufferedTransaction(state, ReadMode.BLOCKING)).length;
+            SqlException refusal = findDefinitionRefusal(byteCount, heap);
+            if (refusal != null) {
+                throw refusal;
+            }
+        }
+    }
+
+    /** Returns the error that {@link #checkDefinitionSize} would throw, by an estimate that reads nothing, or null. */
+    public @Nullable SqlException findDefinitionRefusal(HeapSizeTable.Heap heap) {
+        return findDefinitionRefusal(
+                tablesByOid.values().stream()
+                        .mapToLong(table -> table.estimateEncodedBytes(catalog))
+                        .sum(),
+                heap);
+    }
+
+    private static @Nullable SqlException findDefinitionRefusal(long byteCount, HeapSizeTable.Heap heap) {
+        return heap.findRefusal(
+                "publishedDefinitionBytes",
+                byteCount,
+                DEFINITIONS_HEAP_DIVISOR,
+                "Publish fewer tables with large enums");
+    }
+
+    /** Returns about how many bytes of definitions a schema change from previous to these tables stores. */
+    public long estimateRedefinitionBytes(CapturedTables previous) {
+        return estimateDifferingBytes(previous) + previous.estimateDifferingBytes(this);
+    }
+
+    private long estimateDifferingBytes(CapturedTables other) {
+        return tablesByOid.values().stream()
+                .filter(table ->
+                        !table.equals(other.tablesByOid.get(table.table().oid())))
+                .mapToLong(table -> table.estimateEncodedBytes(catalog))
+                .sum();
     }
 
     /** Returns null unless write changes one row of a captured table. */
@@ -94,14 +148,26 @@ public final class CapturedTables {
     Set<Integer> findReplacedTables(CapturedTables previous) {
         Set<Integer> oids = new TreeSet<>();
         tablesByOid.forEach((oid, published) -> {
-            if (previous.catalog.findObject(oid) instanceof Table old
-                    && (old.storageId() != published.table().storageId()
-                            || (old.findClusteredIndex() == null)
-                                    != (published.table().findClusteredIndex() == null))) {
+            if (previous.catalog.findObject(oid) instanceof Table old && isReplaced(old, published.table())) {
                 oids.add(oid);
             }
         });
         return oids;
+    }
+
+    /** Returns whether the rows of oldTable, an earlier version of table, are stored differently. */
+    public static boolean isReplaced(Table oldTable, Table table) {
+        return oldTable.storageId() != table.storageId()
+                || (oldTable.findClusteredIndex() == null) != (table.findClusteredIndex() == null);
+    }
+
+    /** Returns whether oids has every captured table that refers to one of them. */
+    boolean containsReferencingTables(List<Integer> oids) {
+        return oids.stream()
+                .flatMap(oid -> catalog.getReferencingKeys(oid).stream())
+                .map(ForeignKey::tableOid)
+                .filter(tablesByOid::containsKey)
+                .allMatch(Set.copyOf(oids)::contains);
     }
 
     /** Adds the empty tables that refer to those of oids. TRUNCATE skips them, but a subscriber must name them. */

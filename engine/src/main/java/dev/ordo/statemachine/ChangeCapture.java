@@ -1,6 +1,8 @@
 package dev.ordo.statemachine;
 
 import com.google.common.collect.Sets;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Publication;
@@ -8,14 +10,17 @@ import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the published changes of each commit to the {@link StreamLog}, while a slot retains them. Apply thread only. */
@@ -31,9 +36,16 @@ final class ChangeCapture {
     private final ClusterRecord record;
     private final CatalogStore catalogStore;
     private final SlotTable slots;
+    private final CapturedRewrites rewrites = new CapturedRewrites();
 
     /** Null while no slot retains changes. */
     private volatile @Nullable CapturedTables tables;
+
+    /** The slots that have passed a forced view at a cluster version whose positions skip no gap. Thread-safe. */
+    final Set<String> unsafeSlotNames = ConcurrentHashMap.newKeySet();
+
+    /** By slot name, the seqno of its last change since this process started. Thread-safe. */
+    final Map<String, Long> slotChangeSeqnos = new ConcurrentHashMap<>();
 
     // The state of the current transaction.
     private ByteWriter records = new ByteWriter();
@@ -60,12 +72,17 @@ final class ChangeCapture {
         return tables;
     }
 
-    Outcome changeSlot(Message.ChangeSlot change) {
+    Outcome changeSlot(Message.ChangeSlot change, Configuration configuration) {
         try {
+            if (change.action().isCreation() && tables == null && isCorrectedVersion()) {
+                new CapturedTables(loadCatalog())
+                        .checkDefinitionSize(writer, HeapSizeTable.findSmallestHeap(writer, configuration));
+            }
             slots.applyChange(change, record.getOrderedTimeMillis());
         } catch (SqlException e) {
             return new Outcome.Failed(e);
         }
+        slotChangeSeqnos.put(change.slotName(), entrySeqno);
         storeSlots();
         return Outcome.Applied.INSTANCE;
     }
@@ -81,8 +98,32 @@ final class ChangeCapture {
         }
     }
 
+    /** Keeps the consumers of commits that a forced view has given up from resuming amid other commits. */
+    void handleForcedView() {
+        if (!isCorrectedVersion()) {
+            slots.getSlots().forEach(slot -> unsafeSlotNames.add(slot.name()));
+            return;
+        }
+        long gapStart = slots.endPosition;
+        slots.endPosition += SlotTable.FORCED_VIEW_POSITION_GAP;
+        if (tables == null) {
+            slots.startPosition = slots.endPosition;
+        } else {
+            StreamLog.putPart(writer, gapStart, slots.endPosition, true, 0, new ByteWriter());
+        }
+        slots.write(writer);
+    }
+
+    private boolean isCorrectedVersion() {
+        return record.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION;
+    }
+
     /** Also starts or stops the capture, and deletes what no slot retains. */
     private void storeSlots() {
+        List<String> slotNames =
+                slots.getSlots().stream().map(SlotTable.Slot::name).toList();
+        unsafeSlotNames.retainAll(slotNames);
+        slotChangeSeqnos.keySet().retainAll(slotNames);
         OptionalLong retainedPosition = slots.findRetainedPosition();
         if (retainedPosition.isEmpty()) {
             if (tables != null) {
@@ -125,6 +166,7 @@ final class ChangeCapture {
         if (current == null) {
             return;
         }
+        rewrites.examineWrite(write);
         if (CatalogKeys.isVersionKey(write.key())) {
             hasChangedCatalog = true;
         } else if (hasChangedCatalog && TableWatches.getStorageId(write.key()) >= 0) {
@@ -176,13 +218,19 @@ final class ChangeCapture {
     private CapturedTables captureSchemaChange(CapturedTables previous) {
         hasChangedCatalog = false;
         CapturedTables current = loadTables();
+        if (isCorrectedVersion()) {
+            PublicationHistory.recordChanges(writer, previous.catalog, current.catalog, transactionStart);
+        }
         for (int oid : Sets.union(previous.tablesByOid.keySet(), current.tablesByOid.keySet())) {
             PublishedTable table = current.tablesByOid.get(oid);
             replaceDefinition(oid, table == null ? null : encodeTable(table));
         }
         replacedTableOids = current.findReplacedTables(previous);
         if (!replacedTableOids.isEmpty()) {
-            appendRecord(new StreamRecord.Truncation(current.addEmptyReferencingTables(replacedTableOids, writer)));
+            List<Integer> truncatedOids = current.addEmptyReferencingTables(replacedTableOids, writer);
+            rewrites.takeRecords(current.containsReferencingTables(truncatedOids))
+                    .forEach(this::appendRecord);
+            appendRecord(new StreamRecord.Truncation(truncatedOids));
         }
         return current;
     }
@@ -202,10 +250,13 @@ final class ChangeCapture {
     }
 
     private CapturedTables loadTables() {
-        CapturedTables current =
-                new CapturedTables(catalogStore.load(new BufferedTransaction(writer, ReadMode.BLOCKING)));
+        CapturedTables current = new CapturedTables(loadCatalog());
         tables = current;
         return current;
+    }
+
+    private Catalog loadCatalog() {
+        return catalogStore.load(new BufferedTransaction(writer, ReadMode.BLOCKING));
     }
 
     private byte[] encodeTable(PublishedTable table) {

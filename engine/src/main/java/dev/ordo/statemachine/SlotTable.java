@@ -4,6 +4,7 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.Lsns;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The replication slots and the bounds of the {@link StreamLog}, stored as one row. */
 public final class SlotTable {
@@ -26,6 +28,9 @@ public final class SlotTable {
     /** More than a cluster writes between a backup and its restore, so that no position is used twice. */
     private static final long RESTORE_POSITION_GAP = 1L << 48;
 
+    /** More than the lost sites have written beyond the survivor of a forced view, and more than twice what a slot retains. */
+    static final long FORCED_VIEW_POSITION_GAP = 1L << 44;
+
     /** The names are part of the message format. */
     public enum Action {
         /** Creates a slot and acquires it. */
@@ -38,7 +43,11 @@ public final class SlotTable {
         RELEASE,
         /** Confirms a position of a free slot. */
         ADVANCE,
-        DROP
+        DROP;
+
+        boolean isCreation() {
+            return this == CREATE || this == CREATE_TEMPORARY;
+        }
     }
 
     /**
@@ -56,6 +65,13 @@ public final class SlotTable {
             long leaseEndMillis) {
         public boolean isActive(long nowMillis) {
             return isTemporary || nowMillis < leaseEndMillis;
+        }
+
+        /** Returns the size of the changes from the confirmed position to endPosition, without the gaps of forced views. */
+        public long countRetainedBytes(long endPosition) {
+            long distance = endPosition - confirmedPosition;
+            long gapCount = (distance + FORCED_VIEW_POSITION_GAP / 2) / FORCED_VIEW_POSITION_GAP;
+            return Math.max(0, distance - gapCount * FORCED_VIEW_POSITION_GAP);
         }
 
         public void checkNotLost() {
@@ -88,10 +104,21 @@ public final class SlotTable {
     private SlotTable() {}
 
     public static SlotTable read(StoreReader state) {
-        SlotTable table = new SlotTable();
         VersionedValue row = state.get(SystemKeys.SLOT_TABLE, ReadMode.BLOCKING);
-        if (row != null) {
-            ByteReader in = new ByteReader(row.value());
+        return decode(row == null ? null : row.value());
+    }
+
+    /** Returns whether a slot retains changes, and adds the slots to the read set of transaction. */
+    public static boolean hasRetainingSlot(KeyValueTransaction transaction) {
+        return decode(transaction.get(SystemKeys.SLOT_TABLE))
+                .findRetainedPosition()
+                .isPresent();
+    }
+
+    private static SlotTable decode(byte @Nullable [] value) {
+        SlotTable table = new SlotTable();
+        if (value != null) {
+            ByteReader in = new ByteReader(value);
             MessageCodec.checkVersion("slot table", in.readByte(), FORMAT_VERSION);
             table.retentionBytes = in.readVarLong();
             table.startPosition = in.readVarLong();
@@ -159,7 +186,7 @@ public final class SlotTable {
     /** Applies change, or throws {@link SqlException} and changes nothing. */
     void applyChange(Message.ChangeSlot change, long nowMillis) {
         Action action = change.action();
-        if (action == Action.CREATE || action == Action.CREATE_TEMPORARY) {
+        if (action.isCreation()) {
             createSlot(change, nowMillis);
             return;
         }
@@ -206,7 +233,7 @@ public final class SlotTable {
         for (Slot slot : slots) {
             if (slot.isTemporary && nowMillis - slot.leaseEndMillis > TEMPORARY_SLOT_TIMEOUT_MILLIS) {
                 slotsByName.remove(slot.name);
-            } else if (endPosition - slot.confirmedPosition > retentionBytes) {
+            } else if (slot.countRetainedBytes(endPosition) > retentionBytes) {
                 putSlot(new Slot(
                         slot.name,
                         slot.isTemporary,

@@ -18,6 +18,7 @@ import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the entries of the order to a store. One thread calls {@link #apply} and {@link #publish}. */
@@ -122,6 +123,16 @@ public final class StateMachine {
         return changes.getTables();
     }
 
+    /** Returns the slots whose consumers' positions may be those of commits that a forced view has given up. Thread-safe. */
+    public Set<String> getUnsafeSlotNames() {
+        return Set.copyOf(changes.unsafeSlotNames);
+    }
+
+    /** Returns a number that changes with each renewal of the slot called name. Thread-safe. */
+    public long getSlotChangeSeqno(String name) {
+        return changes.slotChangeSeqnos.getOrDefault(name, 0L);
+    }
+
     public Replayer getReplayer() {
         return replayer;
     }
@@ -174,11 +185,15 @@ public final class StateMachine {
                 }
             }
             case Rejoin rejoin -> forgetSessions(rejoin.siteId());
-            case View view ->
+            case View view -> {
+                if (view.reason() == View.Reason.FORCED) {
+                    changes.handleForcedView();
+                }
                 locks.releaseSites(
                         entry.getSeqno(),
                         siteId -> !ReplicaTable.isReplicaId(siteId)
                                 && !view.memberSiteIds().contains(siteId));
+            }
             case Configuration configuration ->
                 previousConfiguration.sites().stream()
                         .filter(site -> configuration.findSite(site.id()).isEmpty())
@@ -254,7 +269,7 @@ public final class StateMachine {
                 return new Outcome.Answer(hasEnded);
             }
             case Message.ChangeSlot change -> {
-                return changes.changeSlot(change);
+                return changes.changeSlot(change, getOrderState().getConfiguration());
             }
             case Message.SetStreamRetention setting -> changes.setRetention(setting.byteCount());
             case Message.Detach detach -> {

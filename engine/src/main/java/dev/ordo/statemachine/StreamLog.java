@@ -63,6 +63,14 @@ public final class StreamLog {
         }
     }
 
+    /** Returns whether a forced view has skipped position. Such a gap is stored as a part without records. */
+    public static boolean isInGap(StoreReader state, long position) {
+        try (Cursor parts = scanParts(state, position)) {
+            Part part = parts.next() ? Part.read(parts) : null;
+            return part != null && !part.records.hasRemaining() && position > part.transactionStart;
+        }
+    }
+
     /** Returns the end of the transaction of part. */
     public static long findTransactionEnd(StoreReader state, Part part) {
         Part last = part;

@@ -13,6 +13,7 @@ public sealed interface StreamRecord {
     int DELETE = 2;
     int TRUNCATION = 3;
     int REDEFINITION = 4;
+    int REWRITE = 5;
 
     /**
      * The change of a row, in its stored form.
@@ -21,13 +22,25 @@ public sealed interface StreamRecord {
      * @param newValue empty for a deletion
      */
     record RowChange(Publication.Operation operation, int tableOid, byte[] key, byte[] oldValue, byte[] newValue)
-            implements StreamRecord {}
+            implements StreamRecord {
+        public RowChange toUpdate() {
+            return new RowChange(Publication.Operation.UPDATE, tableOid, key, oldValue, newValue);
+        }
+    }
 
     /** The tables have lost all their rows. */
     record Truncation(List<Integer> tableOids) implements StreamRecord {}
 
     /** The result of {@link StreamLog#readTable} differs from this transaction on. */
     record Redefinition(int tableOid) implements StreamRecord {}
+
+    /**
+     * Precedes a {@link Truncation}, and tells that the table's insertions in this transaction are copies of its old rows.
+     *
+     * @param keepsKeys whether the rows have the same primary keys as before
+     * @param isTruncatable whether that truncation names all tables that refer to its tables, as a subscriber demands
+     */
+    record Rewrite(int tableOid, boolean keepsKeys, boolean isTruncatable) implements StreamRecord {}
 
     default void encode(ByteWriter out) {
         switch (this) {
@@ -45,6 +58,11 @@ public sealed interface StreamRecord {
                 out.writeByte(TRUNCATION).writeVarInt(truncation.tableOids.size());
                 truncation.tableOids.forEach(out::writeVarInt);
             }
+            case Rewrite rewrite ->
+                out.writeByte(REWRITE)
+                        .writeVarInt(rewrite.tableOid)
+                        .writeBoolean(rewrite.keepsKeys)
+                        .writeBoolean(rewrite.isTruncatable);
             case Redefinition redefinition -> out.writeByte(REDEFINITION).writeVarInt(redefinition.tableOid);
         }
     }
@@ -58,6 +76,7 @@ public sealed interface StreamRecord {
             case TRUNCATION ->
                 new Truncation(
                         Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
+            case REWRITE -> new Rewrite(in.readVarInt(), in.readBoolean(), in.readBoolean());
             case REDEFINITION -> new Redefinition(in.readVarInt());
             default -> throw new IllegalStateException("unknown stream record: kind=" + kind);
         };

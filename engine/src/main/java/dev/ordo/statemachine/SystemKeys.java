@@ -16,6 +16,7 @@ final class SystemKeys {
     static final char ADVISORY_LOCK = 'L';
     static final char REPLICA = 'P';
     static final char REQUEST = 'R';
+    static final char REWRITE_MARKER = 'T';
     static final char TABLE_WATCH = 'W';
     static final char CHANGE_LOG = 'X';
 

@@ -99,7 +99,9 @@ final class CommitEncoder {
         return new Step(
                 null,
                 dropRepeatedReads(reads),
-                keepsWriteOrder ? transaction.getWrites(0, transaction.getWriteCount()) : transaction.getNetWrites());
+                keepsWriteOrder
+                        ? transaction.getWrites(0, transaction.getWriteCount())
+                        : PublishedWrites.listWrites(transaction));
     }
 
     /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */

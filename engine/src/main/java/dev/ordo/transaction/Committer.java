@@ -38,6 +38,7 @@ final class Committer {
         }
         if (transaction.hasStructuralWrites()) {
             transaction.catalogReads.invalidateDependents();
+            new PublishedWrites(site, transaction).prepareWrites();
         }
         transaction.endTrailingStep();
         ReadSetCheck readSetCheck = new ReadSetCheck(transaction);
@@ -46,6 +47,7 @@ final class Committer {
         List<PredicateRead> predicateReads = transaction.filteredScans.createPredicateReads(transactionTimestamp);
         List<IndexBuild> indexBuilds =
                 transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
+        PublicationRenames.checkRecordable(site, transaction);
         site.heapLimit.checkTransactionSize(transaction);
         List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()
                 ? encoder.createReplayableSteps(transaction, true)

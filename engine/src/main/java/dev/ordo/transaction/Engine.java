@@ -82,8 +82,13 @@ public final class Engine implements AutoCloseable {
 
     /** Returns a state machine for store that decides as an engine with extraFunctions does, without a cluster. */
     public static StateMachine createOfflineStateMachine(Store store, List<SiteFunction> extraFunctions) {
-        SqlEngine sqlEngine = new SqlEngine(new SiteFunctions(extraFunctions).getSiteObjects());
+        SqlEngine sqlEngine = createOfflineSqlEngine(extraFunctions);
         return new StateMachine(store, sqlEngine, sqlEngine.getCatalogStore(), false);
+    }
+
+    /** Returns an engine that binds the same functions and views as a site's. */
+    public static SqlEngine createOfflineSqlEngine(List<SiteFunction> extraFunctions) {
+        return new SqlEngine(new SiteFunctions(extraFunctions).getSiteObjects());
     }
 
     /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
@@ -372,6 +377,7 @@ public final class Engine implements AutoCloseable {
         site.lease.tick(nowNanos);
         site.progress.tick(nowNanos);
         site.heapLimit.tick();
+        ReplicationSlots.dropUnsafeSlots(site);
         site.attachments.tick(nowNanos);
         site.replicas.tick(site.lease.isCurrent(), nowNanos);
         site.admission.tick(nowNanos);

@@ -1,25 +1,35 @@
 package dev.ordo.transaction;
 
-import dev.ordo.broadcast.Configuration;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.HeapSizeTable;
 import dev.ordo.statemachine.Message;
-import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps each transaction small enough for the site with the smallest heap, which holds all of its writes at once. */
 final class HeapLimit {
     private static final int HEAP_DIVISOR = 3;
+    private static final int CATALOG_HEAP_DIVISOR = 6;
+
+    /** The commits that a site has in flight can share one entry, which is applied in one step. */
+    private static final int IN_FLIGHT_HEAP_DIVISOR = 2;
+
     private static final long KEY_OVERHEAD_BYTES = 100;
-    private static final long MAX_UNCHECKED_STREAM_BYTES = 1 << 20;
+    private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
 
     private final SiteServices site;
     private boolean isDeclared;
+    private volatile @Nullable CapturedTables cachedTables;
+    private final AtomicLong inFlightByteCount = new AtomicLong();
 
     HeapLimit(SiteServices site) {
         this.site = site;
@@ -38,36 +48,101 @@ final class HeapLimit {
         }
     }
 
-    private long estimateStreamBytes(RecordingTransaction transaction) {
-        CapturedTables tables = site.stateMachine.getCapturedTables();
-        return tables == null
-                ? 0
-                : transaction.getWrites(0, transaction.getWriteCount()).stream()
-                        .mapToLong(write -> tables.estimateBytes(write, transaction.getSnapshot()))
-                        .sum();
-    }
-
-    /** Raises 54000 if transaction is too large. It may read the disk. */
+    /**
+     * Raises 54000 if transaction is too large, and 53200 if it is too large beside the other commits in flight.
+     * Otherwise it counts as in flight until {@link #releaseCommit}. It may read the disk.
+     */
     void checkTransactionSize(RecordingTransaction transaction) {
-        long streamByteCount = estimateStreamBytes(transaction);
-        if (!transaction.isLarge() && streamByteCount <= MAX_UNCHECKED_STREAM_BYTES) {
+        releaseCommit(transaction);
+        Catalog oldCatalog = transaction.loadCommittedCatalog();
+        Catalog newCatalog = transaction.hasStructuralWrites() ? site.catalogStore.load(transaction) : oldCatalog;
+        long streamByteCount = estimateStreamBytes(transaction, oldCatalog, newCatalog);
+        if (!transaction.isLarge()
+                && !transaction.hasStructuralWrites()
+                && streamByteCount <= MAX_UNCHECKED_STREAM_BYTES) {
             return;
         }
+        HeapSizeTable.Heap heap;
+        try (Snapshot state = site.store.acquireSnapshot()) {
+            heap = HeapSizeTable.findSmallestHeap(state);
+        }
+        if (newCatalog.estimateHeapBytes() > oldCatalog.estimateHeapBytes()) {
+            throwIfPresent(heap.findRefusal(
+                    "catalogBytes", newCatalog.estimateHeapBytes(), CATALOG_HEAP_DIVISOR, "Drop unused objects"));
+        }
+        SqlException refusal =
+                transaction.hasStructuralWrites() ? getTables(newCatalog).findDefinitionRefusal(heap) : null;
+        if (refusal == null) {
+            refusal = tryAdmitCommit(transaction, streamByteCount, heap);
+        }
+        if (refusal != null && site.stateMachine.getCapturedTables() == null && requireNoSlot(transaction)) {
+            refusal = tryAdmitCommit(transaction, 0, heap);
+        }
+        throwIfPresent(refusal);
+    }
+
+    /** Returns false if a slot retains changes in transaction's snapshot. Otherwise a new slot now conflicts with it. */
+    static boolean requireNoSlot(RecordingTransaction transaction) {
+        transaction.setReadMode(ReadMode.BLOCKING);
+        boolean hasSlot = SlotTable.hasRetainingSlot(transaction);
+        transaction.endStep(null, "it cannot commit beside a replication slot");
+        return !hasSlot;
+    }
+
+    void releaseCommit(RecordingTransaction transaction) {
+        if (transaction.inFlightByteCount != 0) {
+            inFlightByteCount.addAndGet(-transaction.inFlightByteCount);
+            transaction.inFlightByteCount = 0;
+        }
+    }
+
+    /** Counts transaction as in flight and returns null, or returns why it does not fit into heap. */
+    private @Nullable SqlException tryAdmitCommit(
+            RecordingTransaction transaction, long streamByteCount, HeapSizeTable.Heap heap) {
         long byteCount =
                 streamByteCount + transaction.getWriteByteCount() + transaction.getWriteCount() * KEY_OVERHEAD_BYTES;
-        try (Snapshot state = site.store.acquireSnapshot()) {
-            for (Configuration.Site member : Objects.requireNonNull(StateMachine.readOrderState(state))
-                    .getConfiguration()
-                    .sites()) {
-                long maxByteCount = HeapSizeTable.getHeapBytes(state, member.id()) / HEAP_DIVISOR;
-                if (byteCount > maxByteCount) {
-                    throw new SqlException(
-                                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                                    "transaction aborted: writeSetBytes=%d exceeds maxWriteSetBytes=%d, a third of the heap of site %d"
-                                            .formatted(byteCount, maxByteCount, member.id()))
-                            .withHint("Split the transaction, or raise memory.budget at that site.");
-                }
+        SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
+        if (refusal != null) {
+            return refusal;
+        }
+        transaction.inFlightByteCount = byteCount;
+        long limitBytes = heap.byteCount() / IN_FLIGHT_HEAP_DIVISOR;
+        if (inFlightByteCount.addAndGet(byteCount) <= limitBytes) {
+            return null;
+        }
+        releaseCommit(transaction);
+        return new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory: the commits in flight exceed limitBytes=%d, half of the heap of site %d"
+                                .formatted(limitBytes, heap.siteId()))
+                .withHint("Retry the transaction, and run fewer large ones at once.");
+    }
+
+    /** Returns what transaction adds to the change stream, if a slot exists at its position in the order. */
+    private long estimateStreamBytes(RecordingTransaction transaction, Catalog oldCatalog, Catalog newCatalog) {
+        CapturedTables oldTables = getTables(oldCatalog);
+        CapturedTables newTables = getTables(newCatalog);
+        long byteCount = transaction.hasStructuralWrites() ? newTables.estimateRedefinitionBytes(oldTables) : 0;
+        if (!newTables.isEmpty()) {
+            for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
+                byteCount += newTables.estimateBytes(write, transaction.getSnapshot());
             }
+        }
+        return byteCount;
+    }
+
+    private CapturedTables getTables(Catalog catalog) {
+        CapturedTables tables = cachedTables;
+        if (tables == null || !tables.isForCatalog(catalog)) {
+            tables = new CapturedTables(catalog);
+            cachedTables = tables;
+        }
+        return tables;
+    }
+
+    private static void throwIfPresent(@Nullable SqlException error) {
+        if (error != null) {
+            throw error;
         }
     }
 }

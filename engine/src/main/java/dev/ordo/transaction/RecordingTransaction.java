@@ -5,6 +5,7 @@ import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
+import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The origin's view of the keyspace. It records reads and writes by statement, and enforces their limits. */
@@ -67,6 +69,12 @@ final class RecordingTransaction extends BufferedTransaction {
     final MemberScans memberScans;
     final FilteredScans filteredScans;
     final ConflictReport conflictReport = new ConflictReport(this);
+
+    /** What {@link HeapLimit} counts for its commit. */
+    long inFlightByteCount;
+
+    /** See {@link PublishedWrites#listWrites}. */
+    Set<Integer> orderedStorageIds = Set.of();
 
     private final SiteServices site;
     private Snapshot snapshot;
@@ -359,6 +367,7 @@ final class RecordingTransaction extends BufferedTransaction {
     /** Releases the claims and the memory reservation. A commit holds them until its outcome is published. */
     void releaseResources() {
         releaseClaimsFrom(0);
+        site.heapLimit.releaseCommit(this);
         site.memory.release(reservedByteCount);
         reservedByteCount = 0;
     }

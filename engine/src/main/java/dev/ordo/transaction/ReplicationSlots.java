@@ -7,7 +7,10 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
+import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.HeapSizeTable;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
@@ -44,9 +47,35 @@ public final class ReplicationSlots {
         }
     }
 
+    /** Throws 57P03 at a cut-off site, which makes libpq try the consumer's next host. */
+    public void checkAvailable() {
+        if (!site.lease.isCurrent() && !site.cluster.hasMajority()) {
+            throw Futures.createUnreachableError();
+        }
+    }
+
     /** Returns the site's latest state, which the caller closes. */
     public SharedSnapshot acquireSnapshot() {
         return new SharedSnapshot(site.store.acquireSnapshot());
+    }
+
+    public Catalog loadCatalog(Snapshot snapshot) {
+        return site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+    }
+
+    /** Drops the slots of {@link StateMachine#getUnsafeSlotNames}. It runs on the scheduler. */
+    static void dropUnsafeSlots(SiteServices site) {
+        if (site.stateMachine.getUnsafeSlotNames().isEmpty() || !site.lease.isCurrent()) {
+            return;
+        }
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            for (SlotTable.Slot slot : SlotTable.read(snapshot).getSlots()) {
+                if (site.stateMachine.getUnsafeSlotNames().contains(slot.name())) {
+                    site.submitter.send(
+                            new Message.ChangeSlot(SlotTable.Action.DROP, slot.name(), slot.ownerToken(), 0));
+                }
+            }
+        }
     }
 
     /** Returns the position after the last transaction that this site has applied. */
@@ -71,6 +100,12 @@ public final class ReplicationSlots {
         if (!pluginName.equals(PLUGIN_NAME)) {
             throw SqlException.unsupported("the output plugin " + pluginName).withHint("Use " + PLUGIN_NAME + ".");
         }
+        if (site.stateMachine.getCapturedTables() == null) {
+            try (Snapshot snapshot = site.store.acquireSnapshot()) {
+                new CapturedTables(loadCatalog(snapshot))
+                        .checkDefinitionSize(snapshot, HeapSizeTable.findSmallestHeap(snapshot));
+            }
+        }
         return startLease(
                 new SlotLease(site, name, isTemporary),
                 isTemporary ? SlotTable.Action.CREATE_TEMPORARY : SlotTable.Action.CREATE);
@@ -79,6 +114,11 @@ public final class ReplicationSlots {
     /** Takes a free slot. The caller releases the lease. */
     public SlotLease acquireSlot(String name) {
         awaitFreeSlot(name, false);
+        if (site.stateMachine.getUnsafeSlotNames().contains(name)) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "replication slot \"%s\" is being dropped after the recovery from a lost majority".formatted(name));
+        }
         return startLease(new SlotLease(site, name, false), SlotTable.Action.ACQUIRE);
     }
 
@@ -117,12 +157,26 @@ public final class ReplicationSlots {
     /** Waits out the lease of a consumer whose site has failed. Without waitsForConsumer, a renewal ends the wait. */
     private SlotTable.Slot awaitFreeSlot(String name, boolean waitsForConsumer) {
         applyMessage(new Message.Barrier());
-        long firstLeaseEndMillis = 0;
+        long changeSeqno = site.stateMachine.getSlotChangeSeqno(name);
+        long changeNanos = site.scheduler.getNanoTime();
+        int renewalCount = 0;
         while (true) {
             try (Snapshot snapshot = site.store.acquireSnapshot()) {
                 SlotTable.Slot slot = SlotTable.read(snapshot).getSlot(name);
-                firstLeaseEndMillis = firstLeaseEndMillis == 0 ? slot.leaseEndMillis() : firstLeaseEndMillis;
-                boolean isRenewed = slot.leaseEndMillis() > firstLeaseEndMillis + SlotLease.RENEWAL_INTERVAL_MILLIS;
+                // The ordered time stands still while the median of the sites' last clocks does, so it cannot time a
+                // lease alone.
+                if (site.stateMachine.getSlotChangeSeqno(name) != changeSeqno) {
+                    changeSeqno = site.stateMachine.getSlotChangeSeqno(name);
+                    changeNanos = site.scheduler.getNanoTime();
+                    renewalCount++;
+                } else if (!slot.isTemporary()
+                        && site.lease.isCurrent()
+                        && site.scheduler.getNanoTime() - changeNanos
+                                > TimeUnit.MILLISECONDS.toNanos(SlotTable.LEASE_MILLIS)) {
+                    applyMessage(new Message.ChangeSlot(SlotTable.Action.RELEASE, name, slot.ownerToken(), 0));
+                    return slot;
+                }
+                boolean isRenewed = renewalCount > 1;
                 if (!slot.isActive(
                                 ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis())
                         || (!waitsForConsumer && (isRenewed || slot.isTemporary()))

@@ -126,7 +126,7 @@ final class SlotAdministration {
                     slot.isLost() ? null : slot.confirmedPosition(),
                     slot.confirmedPosition(),
                     slot.isLost() ? "lost" : "reserved",
-                    slot.isLost() ? null : table.getRetentionBytes() - (endPosition - slot.confirmedPosition()),
+                    slot.isLost() ? null : table.getRetentionBytes() - slot.countRetainedBytes(endPosition),
                     false
                 });
             }

@@ -7,6 +7,8 @@ import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.MemoryStore;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -31,6 +33,7 @@ public final class LocalEngine implements AutoCloseable {
     private long lastSeqno = 1;
     private long lastCounter;
     private volatile boolean hasCaughtUp = true;
+    volatile long wallClockOffsetMicros;
 
     private LocalEngine(String password) {
         MemoryStore store = new MemoryStore();
@@ -55,6 +58,12 @@ public final class LocalEngine implements AutoCloseable {
         this.hasCaughtUp = hasCaughtUp;
     }
 
+    void applyMessage(Message message) {
+        byte[] payload = MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(message));
+        CompletableFuture.runAsync(() -> new LoopbackCluster().submit(payload), executor)
+                .join();
+    }
+
     public Engine getEngine() {
         return engine;
     }
@@ -74,7 +83,7 @@ public final class LocalEngine implements AutoCloseable {
 
         @Override
         public long getWallClockMicros() {
-            return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+            return wallClockOffsetMicros + ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         }
 
         @Override

@@ -135,6 +135,10 @@ final class VirtualCluster {
         settle();
     }
 
+    void orderEntry(Entry.Body body) {
+        order.add(new OrderedEntry(nowNanos, new Entry(order.size() + 2L, 0, 0, body)));
+    }
+
     void schedule(long delayNanos, Runnable task) {
         events.add(new Event(nowNanos + delayNanos, eventCount++, task));
     }

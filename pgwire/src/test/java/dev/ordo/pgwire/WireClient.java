@@ -39,6 +39,8 @@ final class WireClient implements AutoCloseable {
 
     private final ByteWriter output = new ByteWriter();
 
+    byte[] lastBody;
+
     WireClient(InetSocketAddress address) throws IOException {
         socket.connect(address);
         socket.setSoTimeout(60_000);
@@ -187,6 +189,7 @@ final class WireClient implements AutoCloseable {
         }
         byte[] body = new byte[input.readInt() - Integer.BYTES];
         input.readFully(body);
+        lastBody = body;
         String content = summarize((char) type, new ByteReader(body));
         return content == null ? String.valueOf((char) type) : (char) type + ":" + content;
     }

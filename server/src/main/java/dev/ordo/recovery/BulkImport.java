@@ -2,7 +2,6 @@ package dev.ordo.recovery;
 
 import com.google.common.io.ByteSource;
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.SessionStatement.Copy;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.engine.SqlEngine;
@@ -54,7 +53,7 @@ public final class BulkImport {
         }
     }
 
-    private final SqlEngine sqlEngine = new SqlEngine(SiteObjects.NONE);
+    private final SqlEngine sqlEngine = Engine.createOfflineSqlEngine(Recovery.createRefusingAdminFunctions());
     private final long timestamp = DateTimes.fromInstant(Instant.now());
     private final Path storeDirectory;
     private final Consumer<String> progress;

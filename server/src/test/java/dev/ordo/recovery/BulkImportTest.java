@@ -45,6 +45,15 @@ class BulkImportTest {
     }
 
     @Test
+    void readsTheRowsOfASchemaThatNamesSiteFunctions() {
+        String schema = SCHEMA + """
+                CREATE TABLE audit (changed_by text DEFAULT session_user);
+                CREATE VIEW tenant AS SELECT current_setting('app.tenant', true);
+                """;
+        assertThat(failImport(schema, "trips", "1\t0\n").code()).isEqualTo("23514");
+    }
+
+    @Test
     void checksForeignKeys() {
         assertThat(failImport(SCHEMA, "stops", "1\n").code()).isEqualTo("23503");
         assertThat(failImport(SCHEMA, "staff", "1\t2\n2\t3\n").detail()).contains("(manager_id)=(3)");

@@ -1,5 +1,7 @@
 package dev.ordo.session.replication;
 
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
@@ -9,18 +11,28 @@ import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the pgoutput messages of one version of a table. */
 public final class RelationEncoder {
+    /** A value is held as text, as bytes, in its message and in the output buffer, and the last two grow by doubling. */
+    private static final int OUTPUT_COPY_COUNT = 5;
+
+    /** The heap that a stored byte can take once it is decoded, in a row without and with arrays or jsonb. */
+    private static final int SCALAR_EXPANSION = 3;
+
+    private static final int CONTAINER_EXPANSION = 12;
+
     private final PublishedTable published;
     private final Table table;
     private final TableLayout layout;
@@ -29,28 +41,33 @@ public final class RelationEncoder {
     private final boolean isBinary;
     private final ValueContext context;
     private final boolean hasFullIdentity;
+    private final int decodingExpansion;
 
     /** By column index. */
     private final boolean[] identityFlags;
 
-    /** As in PostgreSQL, generated columns are left to the subscriber, unless they are in the primary key. */
+    /** As in PostgreSQL, generated columns are left to the subscriber, unless the rest of the primary key does not determine them. */
     private final int[] sentColumnIndexes;
 
     public RelationEncoder(
-            PublishedTable published, ReplicationCommand.StartReplication command, ValueContext context) {
+            PublishedTable published, List<String> publicationNames, boolean isBinary, ValueContext context) {
         this.published = published;
         this.table = published.table();
         this.layout = new TableLayout(table);
         this.keyDecoder = layout.createDecoder(0, _ -> true).keyDecoder();
         this.operations = published.memberships().stream()
-                .filter(membership -> command.publicationNames().contains(membership.publicationName()))
+                .filter(membership -> publicationNames.contains(membership.publicationName()))
                 .map(PublishedTable.Membership::operation)
                 .collect(Collectors.toSet());
-        this.isBinary = command.isBinary();
+        this.isBinary = isBinary;
         this.context = context;
         Index identity = table.findIdentityIndex();
         this.hasFullIdentity = identity == null;
         List<Column> columns = table.columns();
+        this.decodingExpansion =
+                columns.stream().map(Column::type).anyMatch(type -> type.isArray() || type.kind() == TypeKind.JSONB)
+                        ? CONTAINER_EXPANSION
+                        : SCALAR_EXPANSION;
         List<Integer> keyIds = identity == null ? List.of() : identity.getColumnIds();
         this.identityFlags = new boolean[columns.size()];
         for (int index = 0; index < identityFlags.length; index++) {
@@ -58,9 +75,24 @@ public final class RelationEncoder {
                     hasFullIdentity || keyIds.contains(columns.get(index).id());
         }
         this.sentColumnIndexes = IntStream.range(0, columns.size())
-                .filter(index -> columns.get(index).generation() == null
-                        || keyIds.contains(columns.get(index).id()))
+                .filter(index ->
+                        columns.get(index).generation() == null || isIndependentKey(columns.get(index), keyIds))
                 .toArray();
+    }
+
+    /** Returns whether the generated column is one of keyIds, and is computed from a column that is not. */
+    private boolean isIndependentKey(Column column, List<Integer> keyIds) {
+        return keyIds.contains(column.id())
+                && SyntaxTrees.findAll(Objects.requireNonNull(column.generation()), Expression.ColumnReference.class)
+                        .stream()
+                        .anyMatch(input ->
+                                !keyIds.contains(table.getColumn(input.name()).id()));
+    }
+
+    public int countEnumLabels() {
+        return published.enums().stream()
+                .mapToInt(type -> type.definition().labels().size())
+                .sum();
     }
 
     /** Returns whether a publication of the consumer carries operation. */
@@ -92,8 +124,15 @@ public final class RelationEncoder {
         return new ByteWriter().writeByte(type).writeInt(oid).writeUtf8(schemaName + '\0' + name + '\0');
     }
 
-    /** Appends the Insert, Update or Delete message of change. */
-    public void encodeChange(StreamRecord.RowChange change, ByteWriter out) {
+    /**
+     * Appends the Insert, Update or Delete message of change.
+     *
+     * @param memoryReserver gets the heap that is needed in all, before it is allocated, and may throw
+     */
+    public void encodeChange(StreamRecord.RowChange change, ByteWriter out, LongConsumer memoryReserver) {
+        long storedBytes = (long) change.oldValue().length + change.newValue().length;
+        memoryReserver.accept(storedBytes * decodingExpansion);
+        LongConsumer outputReserver = byteCount -> memoryReserver.accept(storedBytes + byteCount * OUTPUT_COPY_COUNT);
         @Nullable
         Object[] oldRow = change.oldValue().length == 0 ? null : layout.decodeRow(change.key(), change.oldValue());
         if (change.operation() == Publication.Operation.DELETE) {
@@ -101,16 +140,16 @@ public final class RelationEncoder {
                 oldRow = new Object[identityFlags.length];
                 keyDecoder.decode(change.key(), oldRow);
             }
-            encodeTuple(oldRow, true, out.writeByte('D').writeInt(table.oid()));
+            encodeTuple(oldRow, true, out.writeByte('D').writeInt(table.oid()), outputReserver);
             return;
         }
         @Nullable Object[] newRow = layout.decodeRow(change.key(), change.newValue());
         out.writeByte(change.operation() == Publication.Operation.INSERT ? 'I' : 'U')
                 .writeInt(table.oid());
         if (oldRow != null && (hasFullIdentity || hasIdentityChanged(oldRow, newRow))) {
-            encodeTuple(oldRow, true, out);
+            encodeTuple(oldRow, true, out, outputReserver);
         }
-        encodeTuple(newRow, false, out);
+        encodeTuple(newRow, false, out, outputReserver);
     }
 
     private boolean hasIdentityChanged(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
@@ -118,13 +157,14 @@ public final class RelationEncoder {
                 .anyMatch(index -> identityFlags[index] && !Objects.deepEquals(oldRow[index], newRow[index]));
     }
 
-    private void encodeTuple(@Nullable Object[] row, boolean isOld, ByteWriter out) {
+    private void encodeTuple(@Nullable Object[] row, boolean isOld, ByteWriter out, LongConsumer outputReserver) {
         out.writeByte(!isOld ? 'N' : hasFullIdentity ? 'O' : 'K').writeShort(sentColumnIndexes.length);
         for (int index : sentColumnIndexes) {
             Object value = isOld && !identityFlags[index] ? null : row[index];
             if (value == null) {
                 out.writeByte('n');
             } else {
+                outputReserver.accept(out.size() + EncodedSizes.estimateBytes(value));
                 int start = out.writeByte(isBinary ? 'b' : 't').writeInt(0).size();
                 WireFormat.encode(table.columns().get(index).type(), isBinary, value, out, context);
                 out.setInt(start - Integer.BYTES, out.size() - start);

@@ -31,9 +31,22 @@ public final class Catalog {
     private final CatalogVersion version;
     final ObjectIndex objects;
 
+    /** Empty unless a {@link CatalogStore} has loaded this catalog. */
+    final CatalogSizes sizes;
+
     Catalog(CatalogVersion version, ObjectIndex objects) {
+        this(version, objects, CatalogSizes.EMPTY);
+    }
+
+    Catalog(CatalogVersion version, ObjectIndex objects, CatalogSizes sizes) {
         this.version = version;
         this.objects = objects;
+        this.sizes = sizes;
+    }
+
+    /** Returns about how much heap this catalog takes, if a {@link CatalogStore} has loaded it. */
+    public long estimateHeapBytes() {
+        return sizes.heapBytes();
     }
 
     /** Returns {@code setting} with {@code $user} replaced by {@code roleName}. */

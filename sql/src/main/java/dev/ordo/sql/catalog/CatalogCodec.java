@@ -83,9 +83,19 @@ public final class CatalogCodec {
 
     /** Decodes {@code value}, whose types are in {@code catalog}. */
     public static CatalogObject decode(byte[] value, Catalog catalog) {
+        return decode(value, catalog, _ -> {});
+    }
+
+    /** Is told of each expression of an object that is being decoded. */
+    interface ExpressionListener {
+        void handleExpression(SourceExpression expression);
+    }
+
+    static CatalogObject decode(byte[] value, Catalog catalog, ExpressionListener listener) {
         try {
             return MAPPER.readerFor(KINDS.get(value[0]))
                     .withAttribute(Catalog.class, catalog)
+                    .withAttribute(ExpressionListener.class, listener)
                     .readValue(value, 1, value.length - 1);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot decode a catalog object of kind=" + value[0], e);
@@ -120,7 +130,9 @@ public final class CatalogCodec {
     private static final class ExpressionDeserializer extends JsonDeserializer<SourceExpression> {
         @Override
         public SourceExpression deserialize(JsonParser input, DeserializationContext context) throws IOException {
-            return Parser.parseExpression(input.getText());
+            SourceExpression expression = Parser.parseExpression(input.getText());
+            ((ExpressionListener) context.getAttribute(ExpressionListener.class)).handleExpression(expression);
+            return expression;
         }
     }
 }

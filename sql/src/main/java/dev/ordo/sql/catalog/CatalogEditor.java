@@ -1,5 +1,7 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
 import java.util.Set;
@@ -10,8 +12,15 @@ public final class CatalogEditor {
     private static final byte[] DELETED = {};
     private static final int MAX_LISTED_CHANGE_COUNT = 64;
 
+    /** Bounds the catalog of an open transaction. Its commit has a lower limit. */
+    private static final long MAX_CATALOG_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    /** A catalog that is too large can still be reduced, which rewrites some objects. */
+    private static final int MAX_UNCHECKED_GROWTH_BYTES = 1024;
+
     private final KeyValueTransaction transaction;
     private final CatalogVersion parentVersion;
+    private final CatalogSizes parentSizes;
     private final Set<Integer> changedOids = new TreeSet<>();
     /** The types in other objects embed an enum's name and labels, so those objects have to be decoded again. */
     private boolean hasChangedEnum;
@@ -23,6 +32,7 @@ public final class CatalogEditor {
     public CatalogEditor(KeyValueTransaction transaction, Catalog catalog) {
         this.transaction = transaction;
         this.parentVersion = catalog.getVersion();
+        this.parentSizes = catalog.sizes;
         this.version = parentVersion;
         this.catalog = catalog;
     }
@@ -52,8 +62,21 @@ public final class CatalogEditor {
     /** Adds {@code object}, or replaces the object with its oid. */
     public void put(CatalogObject object) {
         byte[] value = CatalogCodec.encode(object);
+        checkGrowth(object.oid(), value.length);
         transaction.put(CatalogKeys.encodeObjectKey(object.oid()), value);
         recordChange(object.oid(), value, catalog.objects.withObject(object));
+    }
+
+    private void checkGrowth(int oid, int storedBytes) {
+        CatalogSizes.ObjectSize oldSize = parentSizes.sizesByOid().get(oid);
+        if (parentSizes.heapBytes() > MAX_CATALOG_BYTES
+                && (oldSize == null || storedBytes > oldSize.storedBytes() + MAX_UNCHECKED_GROWTH_BYTES)) {
+            throw new SqlException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "catalogBytes=%d exceeds maxCatalogBytes=%d"
+                                    .formatted(parentSizes.heapBytes(), MAX_CATALOG_BYTES))
+                    .withHint("Drop unused objects, or raise memory.budget.");
+        }
     }
 
     /** Removes the object with {@code oid}. */

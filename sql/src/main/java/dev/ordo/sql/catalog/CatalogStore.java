@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Loads the catalog that a transaction sees, and caches it by version. Thread-safe. */
 public final class CatalogStore {
     private static final int CACHED_VERSION_COUNT = 16;
+    private static final int MIN_CACHED_VERSION_COUNT = 2;
+
+    /** A version counts once more in the cache for each such amount of heap that its own objects take. */
+    private static final long VERSION_WEIGHT_BYTES = Runtime.getRuntime().maxMemory() / 8 / CACHED_VERSION_COUNT;
 
     private record LoadedCatalog(byte[] versionValue, StoredCatalog stored) {}
 
@@ -18,7 +22,11 @@ public final class CatalogStore {
     /** Evicts the least recently used. A policy based on frequency would refuse new versions. */
     private final Cache<CatalogVersion, StoredCatalog> catalogs = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumSize(CACHED_VERSION_COUNT)
+            .maximumWeight(CACHED_VERSION_COUNT)
+            .<CatalogVersion, StoredCatalog>weigher((_, stored) -> Math.clamp(
+                    1 + stored.unsharedHeapBytes() / VERSION_WEIGHT_BYTES,
+                    1,
+                    CACHED_VERSION_COUNT / MIN_CACHED_VERSION_COUNT))
             .build();
 
     private volatile @Nullable LoadedCatalog mostRecent;

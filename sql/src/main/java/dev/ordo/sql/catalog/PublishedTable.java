@@ -24,6 +24,9 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
 
     /** Returns the tables of all publications, in oid order. */
     public static List<PublishedTable> listAll(Catalog catalog) {
+        if (catalog.getObjects(Publication.class).isEmpty()) {
+            return List.of();
+        }
         List<PublishedTable> tables = new ArrayList<>();
         for (Table table : catalog.getObjects(Table.class)) {
             List<Membership> memberships = Publication.listByTable(catalog, table.oid()).stream()
@@ -35,7 +38,7 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
                         catalog.getSchema(table.schemaOid()).name(), table, memberships, listEnums(catalog, table)));
             }
         }
-        return tables;
+        return List.copyOf(tables);
     }
 
     private static List<QualifiedEnum> listEnums(Catalog catalog, Table table) {
@@ -64,6 +67,20 @@ public record PublishedTable(String schemaName, Table table, List<Membership> me
         memberships.forEach(membership -> out.writeString(membership.publicationName())
                 .writeString(membership.operation().name()));
         return out.toByteArray();
+    }
+
+    /** Returns about the length of {@link #encode}'s result. This table is one of catalog. */
+    public long estimateEncodedBytes(Catalog catalog) {
+        return catalog.sizes.getStoredBytes(table.oid())
+                + enums.stream()
+                        .mapToLong(type ->
+                                catalog.sizes.getStoredBytes(type.definition().oid()))
+                        .sum()
+                + memberships.stream()
+                        .mapToLong(membership -> membership.publicationName().length()
+                                + membership.operation().name().length()
+                                + 2L)
+                        .sum();
     }
 
     public static PublishedTable decode(byte[] encoding) {

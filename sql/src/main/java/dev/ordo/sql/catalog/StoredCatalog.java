@@ -1,5 +1,6 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.ArrayList;
@@ -14,12 +15,16 @@ import java.util.Set;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** A catalog with the stored form of its objects, so that another version is loaded by decoding only what differs. */
-record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid) {
+/**
+ * A catalog with the stored form of its objects, so that another version is loaded by decoding only what differs.
+ *
+ * @param unsharedHeapBytes the size of the objects that it does not share with the version that it was loaded from
+ */
+record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid, long unsharedHeapBytes) {
     private static final byte[] DELETED = {};
 
     static StoredCatalog createEmpty(ObjectIndex systemObjects) {
-        return new StoredCatalog(new Catalog(CatalogVersion.INITIAL, systemObjects), TreePMap.empty());
+        return new StoredCatalog(new Catalog(CatalogVersion.INITIAL, systemObjects), TreePMap.empty(), 0);
     }
 
     /** Loads the version of entry, whose parent is this one. */
@@ -54,9 +59,11 @@ record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid) {
         addEnumUsers(changes);
         ObjectIndex objects = catalog.objects;
         PSortedMap<Integer, byte[]> newValuesByOid = valuesByOid;
+        CatalogSizes sizes = catalog.sizes;
         List<byte[]> newValues = new ArrayList<>();
         for (Map.Entry<Integer, byte[]> change : changes.entrySet()) {
             objects = objects.withoutObject(change.getKey());
+            sizes = sizes.withoutObject(change.getKey());
             if (change.getValue().length == 0) {
                 newValuesByOid = newValuesByOid.minus(change.getKey());
             } else {
@@ -65,10 +72,15 @@ record StoredCatalog(Catalog catalog, PSortedMap<Integer, byte[]> valuesByOid) {
             }
         }
         newValues.sort(Comparator.comparing(value -> !CatalogCodec.isEnum(value))); // The other objects refer to enums.
+        long sharedHeapBytes = sizes.heapBytes();
         for (byte[] value : newValues) {
-            objects = objects.withObject(CatalogCodec.decode(value, new Catalog(version, objects)));
+            List<SourceExpression> expressions = new ArrayList<>();
+            CatalogObject object = CatalogCodec.decode(value, new Catalog(version, objects), expressions::add);
+            objects = objects.withObject(object);
+            sizes = sizes.withObject(object.oid(), value.length, expressions);
         }
-        return new StoredCatalog(new Catalog(version, objects), newValuesByOid);
+        return new StoredCatalog(
+                new Catalog(version, objects, sizes), newValuesByOid, sizes.heapBytes() - sharedHeapBytes);
     }
 
     /** The types in an object embed an enum's name and labels, so the users of a changed enum are decoded again. */

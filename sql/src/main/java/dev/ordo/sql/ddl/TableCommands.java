@@ -236,10 +236,10 @@ final class TableCommands {
                 throw SqlException.unsupported("DDL, TRUNCATE or setval in a BEFORE TRUNCATE trigger");
             }
         }
-        for (int tableOid : tableOids) {
-            new TableStorage(context)
-                    .truncate(new SchemaChangeCommands(context).requireNoChange(context.getTable(tableOid)));
-        }
+        new TableStorage(context)
+                .truncate(tableOids.stream()
+                        .map(oid -> new SchemaChangeCommands(context).requireNoChange(context.getTable(oid)))
+                        .toList());
         if (statement.restartIdentity()) {
             for (Sequence sequence : context.getCatalog().getObjects(Sequence.class)) {
                 if (tableOids.contains(sequence.ownerTableOid())) {

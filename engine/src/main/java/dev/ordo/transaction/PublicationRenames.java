@@ -1,0 +1,32 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.ValueContext;
+
+/** Refuses the renaming of a publication where the change stream could not record it. */
+final class PublicationRenames {
+    private PublicationRenames() {}
+
+    /** Throws 55000 if transaction renames a publication beside a slot, before the cluster has {@link PublicationHistory}. */
+    static void checkRecordable(SiteServices site, RecordingTransaction transaction) {
+        if (!transaction.hasStructuralWrites()
+                || site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            return;
+        }
+        Catalog newCatalog = site.catalogStore.load(transaction);
+        for (Publication old : transaction.loadCommittedCatalog().getObjects(Publication.class)) {
+            if (newCatalog.findObject(old.oid()) instanceof Publication current
+                    && !current.name().equals(old.name())
+                    && !HeapLimit.requireNoSlot(transaction)) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "renaming publication \"%s\" while a replication slot exists needs clusterVersion=%d"
+                                        .formatted(old.name(), ValueContext.CORRECTED_CLUSTER_VERSION))
+                        .withHint("Upgrade all sites, and call ordo_finalize_upgrade().");
+            }
+        }
+    }
+}

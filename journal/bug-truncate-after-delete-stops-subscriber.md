@@ -1,0 +1,14 @@
+# A DELETE before a TRUNCATE stopped a subscriber
+
+Status: fixed
+
+Found by: the independent test of the change stream at 13a8d40.
+
+Symptom: the subscriber refused to truncate a parent without its child.
+
+Cause: TRUNCATE skipped the child, which was empty only within the transaction.
+
+Fix: a statement that truncates any rows also truncates its empty published tables that have a foreign key. A table in a publication without
+`truncate` is still skipped, because that would lose its deletions.
+
+Test: `ChangeSenderTest.truncationNamesAReferencingTableThatItsTransactionHasEmptied`.

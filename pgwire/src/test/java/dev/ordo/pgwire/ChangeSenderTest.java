@@ -1,0 +1,174 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
+import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.transaction.MemoryReservation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a consumer of the change stream receives. */
+@Timeout(120)
+class ChangeSenderTest extends ServerFixture {
+    /** The type, two positions and a time precede the content of an XLogData. */
+    private static final int HEADER_BYTES = 25;
+
+    private WireClient consumer;
+
+    @BeforeEach
+    void createSlot() throws IOException {
+        client.queryRows("CREATE PUBLICATION sales FOR ALL TABLES");
+        client.queryRows("SELECT pg_create_logical_replication_slot('slot', 'pgoutput')");
+        consumer = server.openSocket();
+        consumer.logIn("ordo", TestServer.PASSWORD, Map.of("replication", "database"));
+    }
+
+    @AfterEach
+    void closeConsumer() throws IOException {
+        consumer.close();
+    }
+
+    @Test
+    void sendsTheChangesFromBeforeARename() throws IOException {
+        runTransactions(
+                "INSERT INTO seats VALUES (2, 0)",
+                "ALTER PUBLICATION sales RENAME TO second; INSERT INTO seats VALUES (3, 0)",
+                "INSERT INTO seats VALUES (4, 0)",
+                "ALTER PUBLICATION second RENAME TO third",
+                "INSERT INTO seats VALUES (5, 0)");
+        startStream("third");
+        for (int id = 2; id <= 5; id++) {
+            assertThat(readTransaction()).containsExactly("I " + id + " 0");
+        }
+    }
+
+    @Test
+    void reservesMemoryForTheTextOfARow() throws IOException {
+        runTransactions(
+                "CREATE TABLE readings (id int PRIMARY KEY, speeds numeric[])",
+                "INSERT INTO readings SELECT 1, array_agg(1e-16000) FROM generate_series(1, 300)");
+        MemoryReservation otherUse = server.engine.getEngine().createMemoryReservation();
+        otherUse.resize(Runtime.getRuntime().maxMemory() / 2 - (16 << 20));
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("E:53200");
+        consumer.readUntilReady();
+
+        otherUse.resize(0);
+        startStream("sales");
+        assertThat(readTransaction()).singleElement().asString().startsWith("I 1 {0.000");
+    }
+
+    @Test
+    void rewriteRepeatsNoRowWithoutATruncation() throws IOException {
+        runTransactions(
+                "ALTER PUBLICATION sales SET (publish = 'insert, update, delete')",
+                "CREATE TABLE payments (amount int); INSERT INTO payments VALUES (40)",
+                "ALTER TABLE payments ALTER amount TYPE numeric(8, 2); ALTER TABLE payments ALTER amount TYPE text",
+                "UPDATE seats SET sold = 7; ALTER TABLE seats ALTER sold TYPE numeric(8, 2)",
+                "TRUNCATE payments; INSERT INTO payments VALUES ('5'); ALTER TABLE payments ALTER amount TYPE int USING amount::int");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 40");
+        assertThat(readTransaction()).containsExactly("U 1 7.00");
+        assertThat(readTransaction()).containsExactly("I 5");
+        assertThat(client.query("INSERT INTO payments VALUES (6); ALTER TABLE payments ALTER amount TYPE text"))
+                .contains("E:0A000");
+    }
+
+    @Test
+    void rewriteOfAReferencedTableIsSentAsUpdates() throws IOException {
+        createReferencingRow();
+        runTransactions("ALTER TABLE seats ALTER sold TYPE numeric(8, 2)");
+        assertThat(readTransaction()).containsExactly("U 1 0.00");
+    }
+
+    @Test
+    void truncationNamesAReferencingTableThatItsTransactionHasEmptied() throws IOException {
+        createReferencingRow();
+        runTransactions("DELETE FROM bookings; TRUNCATE seats, bookings");
+        assertThat(readTransaction()).containsExactly("T tableCount=2");
+    }
+
+    @Test
+    void transactionWithDdlKeepsTheOrderOfItsStatements() throws IOException {
+        runTransactions("""
+                INSERT INTO seats VALUES (2, 1); UPDATE seats SET sold = 2 WHERE id = 2; CREATE SEQUENCE tickets;
+                SELECT setval('tickets', 9); ALTER TABLE seats ADD class int DEFAULT 8; UPDATE seats SET sold = 1 WHERE id = 1""");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 2 1 8", "U 2 2 8", "U 1 1 8");
+    }
+
+    @Test
+    void omitsAGeneratedColumnThatTheRestOfTheKeyDetermines() throws IOException {
+        runTransactions("""
+                CREATE TABLE scans (id int, gate int, bucket int GENERATED ALWAYS AS (id % 16) STORED,
+                    hall int GENERATED ALWAYS AS (gate / 10) STORED, PRIMARY KEY (bucket, hall, id))""", "INSERT INTO scans VALUES (17, 42)");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 17 42 4");
+    }
+
+    private void createReferencingRow() throws IOException {
+        runTransactions(
+                "CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats)", "INSERT INTO bookings VALUES (1)");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 1");
+    }
+
+    private void runTransactions(String... texts) throws IOException {
+        for (String text : texts) {
+            client.queryRows(text);
+        }
+    }
+
+    private void startStream(String publicationName) throws IOException {
+        consumer.add(
+                        'Q',
+                        "START_REPLICATION SLOT slot LOGICAL 0/0 (proto_version '1', publication_names '%s')"
+                                .formatted(publicationName))
+                .send();
+        assertThat(consumer.readMessage()).isEqualTo("W");
+    }
+
+    /** Returns the type and the values of each change up to the next commit or error. */
+    private List<String> readTransaction() throws IOException {
+        List<String> changes = new ArrayList<>();
+        while (true) {
+            String message = consumer.readMessage();
+            if (!message.startsWith("d:")) {
+                changes.add(message);
+                return changes;
+            }
+            if (message.startsWith("d:w")) {
+                ByteReader in = new ByteReader(consumer.lastBody);
+                in.skip(HEADER_BYTES);
+                char type = (char) in.readByte();
+                if (type == 'C') {
+                    return changes;
+                } else if (type == 'T') {
+                    changes.add("T tableCount=" + in.readInt());
+                } else if ("IUD".indexOf(type) >= 0) {
+                    changes.add(type + readValues(in));
+                }
+            }
+        }
+    }
+
+    private static String readValues(ByteReader in) {
+        StringBuilder values = new StringBuilder();
+        in.skip(Integer.BYTES + 1);
+        for (int count = in.readShort(); count > 0; count--) {
+            if (in.readByte() == 't') {
+                values.append(' ')
+                        .append(Ascii.truncate(new String(in.readBytes(in.readInt()), StandardCharsets.UTF_8), 20, ""));
+            }
+        }
+        return values.toString();
+    }
+}
