@@ -55,7 +55,7 @@ final class FrozenLogRecorder {
         writeLog(cluster, Path.of(arguments[0]));
     }
 
-    private static void writeLog(VirtualCluster cluster, Path path) throws IOException {
+    static void writeLog(VirtualCluster cluster, Path path) throws IOException {
         try (PrintStream out = new PrintStream(new GZIPOutputStream(Files.newOutputStream(path)), false, UTF_8)) {
             String foundingRows = String.join(" ", cluster.getSite(1).dumpRows(1));
             out.println(foundingRows);

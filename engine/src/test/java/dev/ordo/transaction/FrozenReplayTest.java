@@ -8,28 +8,38 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Sites of different releases apply the same entries, so the replayable subset keeps its results. If a test here fails,
- * call {@code denyReplay} on the branch that has changed, or gate the change by a new cluster version.
+ * keep the old branch behind {@code usesOldBehavior}, or gate the change by a new cluster version.
  */
 class FrozenReplayTest {
+    private static final Path LOG_DIRECTORY = Path.of("src/test/resources/frozen");
+
     private static List<String> readLines() throws IOException {
-        try (InputStream in = new GZIPInputStream(
-                Resources.getResource("frozen/cluster-version-2.log.gz").openStream())) {
+        return readLines(LOG_DIRECTORY.resolve("cluster-version-2.log.gz"));
+    }
+
+    private static List<String> readLines(Path logPath) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(logPath))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
         }
     }
@@ -53,9 +63,7 @@ class FrozenReplayTest {
         }
     }
 
-    private static void checkLog(int clusterVersion) throws IOException {
-        List<String> lines = readLines();
-        assertThat(lines).filteredOn(line -> line.endsWith(",replayed")).hasSizeGreaterThan(2000);
+    private static void checkLog(List<String> lines, int clusterVersion) {
         FrozenLog log = new FrozenLog(lines.getFirst(), clusterVersion);
         for (String line : lines.subList(1, lines.size())) {
             List<String> fields = Splitter.on(' ').limit(2).splitToList(line);
@@ -76,7 +84,20 @@ class FrozenReplayTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void reproducesTheRecordedOutcomesAndDigests(int clusterVersion) throws IOException {
-        checkLog(clusterVersion);
+        List<String> lines = readLines();
+        assertThat(lines).filteredOn(line -> line.endsWith(",replayed")).hasSizeGreaterThan(2000);
+        checkLog(lines, clusterVersion);
+    }
+
+    static Stream<Path> listVersion3Logs() throws IOException {
+        return MoreFiles.listFiles(LOG_DIRECTORY.resolve("cluster-version-3")).stream();
+    }
+
+    /** {@link FrozenScriptRecorder} wrote these logs with the code of 13a8d40, so they have its wrong results. */
+    @ParameterizedTest
+    @MethodSource("listVersion3Logs")
+    void reproducesTheOutcomesAndDigestsOfClusterVersion3(Path logPath) throws IOException {
+        checkLog(readLines(logPath), 0);
     }
 
     @Test

@@ -1,0 +1,96 @@
+package dev.ordo.transaction;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/**
+ * Writes a log for {@link FrozenReplayTest} from each SQL script. The arguments are the output directory and the scripts.
+ *
+ * <p>A line that is not indented starts a statement. Each query and each modification is made to conflict, so that the
+ * log has its replay. A statement after {@code first>} runs in an open transaction, and one after {@code second>} commits
+ * beside it. A slot captures all changes.
+ */
+final class FrozenScriptRecorder {
+    private static final Pattern QUERY =
+            Pattern.compile("(?is)(select|values|with(?!.*\\b(insert|update|delete)\\b))\\b.*");
+    private static final Pattern MODIFICATION = Pattern.compile("(?is)(insert|update|delete|with|call)\\b.*");
+
+    private final VirtualCluster cluster = new VirtualCluster(1);
+    private final TestClient client = cluster.connect(1, "recorder");
+    private final TestClient otherClient = cluster.connect(1);
+
+    public static void main(String[] arguments) throws IOException {
+        for (int i = 1; i < arguments.length; i++) {
+            Path script = Path.of(arguments[i]);
+            String logName = script.getFileName().toString().replace(".sql", ".log.gz");
+            new FrozenScriptRecorder().recordScript(Files.readString(script), Path.of(arguments[0], logName));
+        }
+    }
+
+    private void recordScript(String script, Path logPath) throws IOException {
+        otherClient.run("CREATE TABLE public.probe (id int PRIMARY KEY, is_replay bool, result text)");
+        otherClient.run("INSERT INTO public.probe VALUES (1, false)");
+        otherClient.run("CREATE PUBLICATION everything FOR ALL TABLES WITH (publish = 'insert, truncate')");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        for (String statement : Splitter.onPattern("\n(?=\\S)")
+                .trimResults(CharMatcher.anyOf("; \n"))
+                .split(script)) {
+            recordStatement(statement);
+        }
+        FrozenLogRecorder.writeLog(cluster, logPath);
+    }
+
+    private void recordStatement(String statement) {
+        if (statement.equals("first> COMMIT")) {
+            tryRun(client::commit);
+        } else if (statement.startsWith("first>")) {
+            client.execute(statement.substring("first>".length()));
+        } else if (statement.startsWith("second>")) {
+            otherClient.run(statement.substring("second>".length()));
+        } else if (QUERY.matcher(statement).matches()) {
+            tryReplay("FOR probe_row IN %s LOOP probe_text := concat(probe_text, probe_row); END LOOP"
+                    .formatted(statement));
+        } else if (!MODIFICATION.matcher(statement).matches() || !tryReplay(statement)) {
+            tryRun(() -> otherClient.run(statement));
+        }
+    }
+
+    /** Returns whether command has committed in a replay. If its first execution fails, only the replay runs it. */
+    private boolean tryReplay(String command) {
+        if (!tryExecute("is_replay IS NOT NULL", command) && !tryExecute("is_replay", command)) {
+            return false;
+        }
+        otherClient.run("UPDATE public.probe SET is_replay = true");
+        boolean isCommitted = tryRun(client::commit);
+        otherClient.run("UPDATE public.probe SET is_replay = false");
+        return isCommitted;
+    }
+
+    private boolean tryExecute(String condition, String command) {
+        boolean isExecuted = tryRun(() -> client.executeHeld("""
+                DO $probe$ DECLARE probe_row record; probe_text text; BEGIN
+                IF (SELECT %s FROM public.probe) THEN %s; END IF;
+                UPDATE public.probe SET result = probe_text; END $probe$""".formatted(condition, command)));
+        if (!isExecuted) {
+            client.rollback();
+        }
+        return isExecuted;
+    }
+
+    private static boolean tryRun(Runnable action) {
+        try {
+            action.run();
+            return true;
+        } catch (SqlException e) {
+            System.err.println(e.code() + " " + e.getMessage());
+            return false;
+        }
+    }
+}
