@@ -17,6 +17,7 @@ import dev.ordo.transaction.activity.SessionActivity;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's identity, settings, notices and interruptions. */
@@ -34,6 +35,9 @@ final class SessionContext implements ClientContext {
 
     private final String userName;
     private final SessionRoles roles;
+
+    /** Set during {@link #runAsOwner}. */
+    private @Nullable String ownerName;
 
     private SettingValues identityValues = SettingValues.DEFAULTS;
     private String clientIdentity = "";
@@ -70,13 +74,32 @@ final class SessionContext implements ClientContext {
 
     @Override
     public String getRoleName() {
+        return ownerName != null ? ownerName : getSessionRoleName();
+    }
+
+    @Override
+    public String getEffectiveUserName() {
+        return ownerName != null ? ownerName : userName;
+    }
+
+    @Override
+    public <T extends @Nullable Object> T runAsOwner(String newOwnerName, Supplier<T> action) {
+        ownerName = newOwnerName;
+        try {
+            return action.get();
+        } finally {
+            ownerName = null;
+        }
+    }
+
+    private String getSessionRoleName() {
         String roleName = settings.getValues().get(Setting.ROLE);
         return roleName.equals(NO_ROLE) ? userName : roleName;
     }
 
     @Override
     public void checkRole(Catalog catalog) {
-        roles.checkRole(catalog, getRoleName());
+        roles.checkRole(catalog, getSessionRoleName());
     }
 
     @Override
@@ -151,7 +174,7 @@ final class SessionContext implements ClientContext {
             case IN_HOT_STANDBY -> formatBoolean(!engine.isReady());
             case TRANSACTION_READ_ONLY -> formatBoolean(settings.isTransactionReadOnly() || !engine.isReady());
             case IS_SUPERUSER -> {
-                Role role = engine.getCatalog().findRole(getRoleName());
+                Role role = engine.getCatalog().findRole(getSessionRoleName());
                 yield formatBoolean(role != null && role.isSuperuser());
             }
             default -> settings.getValues().get(setting);
@@ -165,7 +188,7 @@ final class SessionContext implements ClientContext {
     }
 
     @Override
-    public String changeSetting(String name, String value, boolean isLocal) {
+    public String changeSetting(String name, @Nullable String value, boolean isLocal) {
         set(name, value, isLocal);
         return getSetting(name);
     }
@@ -173,6 +196,11 @@ final class SessionContext implements ClientContext {
     /** Sets a setting after checking the user's right to; a null {@code value} resets it. */
     void set(String name, @Nullable String value, boolean isLocal) {
         Setting setting = Setting.find(name);
+        if (ownerName != null && (setting == Setting.ROLE || setting == Setting.SESSION_AUTHORIZATION)) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "cannot set parameter \"%s\" within security-definer function".formatted(setting.getDisplayName()));
+        }
         if (setting == Setting.ROLE && value != null && !value.equals(NO_ROLE)) {
             roles.authorizeRole(engine.getCatalog(), value);
         }
@@ -190,6 +218,7 @@ final class SessionContext implements ClientContext {
     private void checkPrivilege(String settingName) {
         if (Setting.find(settingName) == Setting.LOG_MIN_DURATION_STATEMENT) {
             Catalog catalog = engine.getCatalog();
+            checkRole(catalog);
             new AccessControl(catalog, catalog.getRole(getRoleName())).checkSuperuser("set " + settingName);
         }
     }

@@ -27,9 +27,8 @@ final class SessionRoles {
 
     /** Throws unless the user may SET ROLE to roleName. */
     void authorizeRole(Catalog catalog, String roleName) {
-        AccessControl access = new AccessControl(catalog, getBoundRole(catalog, userName));
         int oid = catalog.getRole(roleName).oid();
-        if (!access.canActAs(oid)) {
+        if (!canActAs(catalog, oid)) {
             throw new SqlException(
                     SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(roleName));
         }
@@ -37,15 +36,24 @@ final class SessionRoles {
         checkedCatalog = null;
     }
 
-    /** Throws 42704 if catalog no longer has the user or the current role under its name. */
+    /** Throws 42704 if catalog no longer has the user or the current role under its name, and 42501 if the user has lost that role. */
     @SuppressWarnings("ReferenceEquality") // Catalogs are cached by version.
     void checkRole(Catalog catalog, String roleName) {
         if (catalog != checkedCatalog || !roleName.equals(checkedRoleName)) {
-            getBoundRole(catalog, userName);
-            getBoundRole(catalog, roleName);
+            if (!canActAs(catalog, getBoundRole(catalog, roleName).oid())) {
+                throw new SqlException(
+                                SqlState.INSUFFICIENT_PRIVILEGE,
+                                "user \"%s\" is no longer a member of the session's role \"%s\""
+                                        .formatted(userName, roleName))
+                        .withHint("Run RESET ROLE.");
+            }
             checkedCatalog = catalog;
             checkedRoleName = roleName;
         }
+    }
+
+    private boolean canActAs(Catalog catalog, int roleOid) {
+        return new AccessControl(catalog, getBoundRole(catalog, userName)).canActAs(roleOid);
     }
 
     private Role getBoundRole(Catalog catalog, String name) {

@@ -70,7 +70,7 @@ final class ActivityRelations {
         Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
         connection.client.checkRole(catalog);
         isAdministrator = catalog.getRole(connection.client.getRoleName()).isSuperuser();
-        userOid = catalog.getRole(connection.client.getUserName()).oid();
+        userOid = catalog.getRole(connection.client.getEffectiveUserName()).oid();
     }
 
     List<@Nullable Object[]> readSessions() {

@@ -7,6 +7,7 @@ import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.transaction.activity.SessionActivity;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session state, as its statements see it. It is called on the thread that runs the statement. */
@@ -16,6 +17,16 @@ public interface ClientContext {
 
     /** Returns the role whose privileges apply. */
     String getRoleName();
+
+    /** Runs action on behalf of a SECURITY DEFINER function or a table's definition: {@link #getRoleName} is ownerName meanwhile. */
+    default <T extends @Nullable Object> T runAsOwner(String ownerName, Supplier<T> action) {
+        return action.get();
+    }
+
+    /** Returns the user whose sessions the current role may see and interrupt: the owner during {@link #runAsOwner}. */
+    default String getEffectiveUserName() {
+        return getUserName();
+    }
 
     /** Throws if, in catalog, the session's user or role has been dropped or renamed, even if its name is in use again. */
     default void checkRole(Catalog catalog) {}
@@ -49,8 +60,8 @@ public interface ClientContext {
     @Nullable
     String findSetting(String name);
 
-    /** Implements {@code set_config}, and returns the new value. */
-    String changeSetting(String name, String value, boolean isLocal);
+    /** Implements {@code set_config}, and returns the new value. A null value resets the setting. */
+    String changeSetting(String name, @Nullable String value, boolean isLocal);
 
     /** Throws unless the current role may make value the default of a role's sessions. */
     default void checkRoleSetting(String name, String value) {}

@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the nondeterministic inputs of a transaction's first execution, and captures them for replay. */
@@ -433,6 +434,11 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public int getLastSequenceOid() {
+        return connection.lastSequenceOid;
+    }
+
+    @Override
     public void setCurrentSequenceValue(Sequence sequence, long value) {
         replayObstacle = "it calls setval";
         connection.currentSequenceValues.put(sequence.oid(), value);
@@ -565,6 +571,11 @@ final class OriginContext implements ExecutionContext {
             lockVisibility.handleGrant(recording, grant == AdvisoryLocks.Grant.AFTER_WAIT);
         }
         return grant != AdvisoryLocks.Grant.REFUSED;
+    }
+
+    @Override
+    public <T extends @Nullable Object> T runSiteActionAs(String ownerName, Supplier<T> action) {
+        return client.runAsOwner(ownerName, action);
     }
 
     @Override

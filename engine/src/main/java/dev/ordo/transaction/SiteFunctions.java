@@ -100,8 +100,13 @@ final class SiteFunctions {
         });
         add("current_setting", List.of(Types.TEXT), Types.TEXT, SiteFunctions::getSetting);
         add("current_setting", List.of(Types.TEXT, Types.BOOL), Types.TEXT, SiteFunctions::getSetting);
+        bodiesByName.put(
+                SiteObjects.RESET_CONFIG,
+                (arguments, context) -> context.getConnection()
+                        .client
+                        .changeSetting((String) arguments[0], null, (Boolean) arguments[1]));
         add(
-                "set_config",
+                SiteObjects.SET_CONFIG,
                 List.of(Types.TEXT, Types.TEXT, Types.BOOL),
                 Types.TEXT,
                 (arguments, connection) -> connection.client.changeSetting(

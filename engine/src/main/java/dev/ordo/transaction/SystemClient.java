@@ -60,7 +60,7 @@ public class SystemClient implements ClientContext {
     }
 
     @Override
-    public String changeSetting(String name, String value, boolean isLocal) {
+    public String changeSetting(String name, @Nullable String value, boolean isLocal) {
         throw SqlException.unsupported("changing a setting outside a client session");
     }
 

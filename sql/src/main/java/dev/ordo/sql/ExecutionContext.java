@@ -6,6 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.replay.PlanningLedger;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,11 @@ public interface ExecutionContext extends FunctionContext {
 
     /** Implements {@code currval}, or {@code lastval} if sequence is null. */
     long getCurrentSequenceValue(@Nullable Sequence sequence);
+
+    /** Returns the OID of the sequence whose value {@code lastval} returns, or 0. */
+    default int getLastSequenceOid() {
+        return 0;
+    }
 
     /** Reports that {@code setval} has stored value in the transaction, so that {@code currval} returns it. */
     void setCurrentSequenceValue(Sequence sequence, long value);
@@ -96,6 +102,11 @@ public interface ExecutionContext extends FunctionContext {
     /** Returns null below cluster version 3, where a transaction-level lock is a key that certification checks. */
     default @Nullable TransactionLocks getTransactionLocks() {
         return null;
+    }
+
+    /** Runs action, whose site functions and site relations then have the privileges of ownerName instead of the session's. */
+    default <T extends @Nullable Object> T runSiteActionAs(String ownerName, Supplier<T> action) {
+        return action.get();
     }
 
     /** Returns the rows of the {@link SiteObjects.Relation} called name. */

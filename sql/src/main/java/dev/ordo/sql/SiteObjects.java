@@ -10,6 +10,12 @@ public record SiteObjects(List<Relation> relations, List<Function> functions) {
     /** The name of a site function without a signature. It throws unless the caller may give a role a setting's value. */
     public static final String CHECK_ROLE_SETTING = "check_role_setting";
 
+    /** The only site function that is called with null arguments. */
+    public static final String SET_CONFIG = "set_config";
+
+    /** The name of a site function without a signature: {@link #SET_CONFIG} without its value, which resets the setting. */
+    public static final String RESET_CONFIG = "reset_config";
+
     /** A read-only view in pg_catalog. */
     public record Relation(String name, List<ResultColumn> columns) {}
 

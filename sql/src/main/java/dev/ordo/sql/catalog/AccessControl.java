@@ -13,6 +13,9 @@ import java.util.Set;
  * privileges on the object. The {@code check} methods throw 42501.
  */
 public final class AccessControl {
+    /** The construct, for {@code usesOldBehavior}, of a statement that lacks a privilege which only cluster version 4 checks. */
+    public static final String UNCHECKED_PRIVILEGE = "a statement without a required privilege";
+
     private final Catalog catalog;
     private final Role role;
     /** The role itself, PUBLIC, and all roles that it is a direct or indirect member of. */
@@ -89,10 +92,23 @@ public final class AccessControl {
 
     /** Checks {@code privilege} on {@code object}, and USAGE on its schema. */
     public void checkPrivilege(SchemaObject object, Privilege privilege) {
-        checkPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+        checkSchemaUsage(object);
         if (!hasPrivilege(object, privilege)) {
-            throw createError("permission denied for " + describeKind(object) + " " + object.name());
+            throw createPermissionError(object);
         }
+    }
+
+    public static SqlException createPermissionError(SchemaObject object) {
+        return createError("permission denied for " + describeKind(object) + " " + object.name());
+    }
+
+    /** Returns whether the role may refer to {@code object} by name. */
+    public boolean hasSchemaUsage(SchemaObject object) {
+        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+    }
+
+    public void checkSchemaUsage(SchemaObject object) {
+        checkPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
     }
 
     public void checkPrivilege(Schema schema, Privilege privilege) {
@@ -101,8 +117,14 @@ public final class AccessControl {
         }
     }
 
-    /** Checks that the role may alter or drop {@code object}. Nobody may alter a system relation. */
+    /** As {@link #checkOwnership}, for an object that a statement names. */
     public void checkOwner(SchemaObject object) {
+        checkSchemaUsage(object);
+        checkOwnership(object);
+    }
+
+    /** Checks that the role may alter or drop {@code object}. Nobody may alter a system relation. */
+    public void checkOwnership(SchemaObject object) {
         if (object instanceof SystemRelation) {
             throw createError("permission denied: \"" + object.name() + "\" is a system catalog");
         }

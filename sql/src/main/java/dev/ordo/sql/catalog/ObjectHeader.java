@@ -12,8 +12,9 @@ public record ObjectHeader(int oid, int schemaOid, String name, int ownerOid, Li
         return new ObjectHeader(oid, newSchemaOid, name, ownerOid, grants);
     }
 
+    /** The former owner keeps no privilege: those granted to it were part of its ownership. */
     public ObjectHeader withOwner(int newOwnerOid) {
-        return new ObjectHeader(oid, schemaOid, name, newOwnerOid, grants);
+        return new ObjectHeader(oid, schemaOid, name, newOwnerOid, Grant.removeGrantee(grants, ownerOid));
     }
 
     public ObjectHeader withGrants(List<Grant> newGrants) {

@@ -19,6 +19,7 @@ import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -87,6 +88,9 @@ final class DdlContext {
 
     SqlType getType(TypeName name) {
         SqlType type = getCatalog().getType(name, searchPath);
+        if (getCatalog().findObject(type.scalarType().oid()) instanceof SchemaObject definition) {
+            access.checkSchemaUsage(definition);
+        }
         checkTypeVersion(type);
         return type;
     }

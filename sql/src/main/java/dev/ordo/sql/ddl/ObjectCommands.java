@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Comment;
 import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.Grant;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Privilege;
@@ -142,8 +143,16 @@ final class ObjectCommands {
         switch (found) {
             case Publication publication ->
                 context.editor.put(publication.withNameAndOwner(publication.name(), owner.oid()));
-            case Schema schema ->
-                context.editor.put(new Schema(schema.oid(), schema.name(), owner.oid(), schema.grants()));
+            case Schema schema -> {
+                if (schema.ownerOid() != owner.oid()) {
+                    context.access.checkDatabaseCreatePrivilege();
+                }
+                context.editor.put(new Schema(
+                        schema.oid(),
+                        schema.name(),
+                        owner.oid(),
+                        Grant.removeGrantee(schema.grants(), schema.ownerOid())));
+            }
             case SchemaObject object ->
                 getWithOwnedSequences(object)
                         .forEach(member -> context.editor.put(

@@ -151,7 +151,7 @@ final class SchemaChangeCommands {
         if (!(context.getCatalog().findObject(oid) instanceof SchemaChange change)) {
             throw new SqlException(SqlState.QUERY_CANCELED, "schema change " + oid + " was canceled");
         }
-        context.access.checkOwner(context.getTable(change.tableOid()));
+        context.access.checkOwnership(context.getTable(change.tableOid()));
         return change;
     }
 

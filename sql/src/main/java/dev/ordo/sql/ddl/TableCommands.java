@@ -255,6 +255,7 @@ final class TableCommands {
                 statement.privileges().stream().map(Privilege::valueOf).toList();
         for (QualifiedName name : statement.tables()) {
             Relation relation = context.getRelation(name);
+            context.access.checkSchemaUsage(relation);
             if (!privileges.isEmpty()
                     && privileges.stream().noneMatch(privilege -> context.access.hasPrivilege(relation, privilege))) {
                 context.access.checkPrivilege(relation, privileges.getFirst());

@@ -166,9 +166,14 @@ final class DdlServices implements DdlSupport {
                 runAsTableOwner(catalog, table, () -> writer.insertRow(writer.completeRow(row.clone(), execution)));
     }
 
-    /** The functions in a table's definition are its owner's choice, so they must not get the privileges of another role. */
+    /** The functions in a table's definition are its owner's choice, so they get neither the privileges of another role nor a lasting effect on its settings. */
     private <T extends @Nullable Object> T runAsTableOwner(Catalog catalog, Table table, Supplier<T> action) {
-        return execution.runAs(catalog.getRole(table.header().ownerOid()).name(), null, true, action);
+        Runnable settingsRestoration = execution.saveSettings();
+        try {
+            return execution.runAs(catalog.getRole(table.header().ownerOid()).name(), null, true, action);
+        } finally {
+            settingsRestoration.run();
+        }
     }
 
     @Override

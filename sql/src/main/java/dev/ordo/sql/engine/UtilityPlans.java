@@ -1,6 +1,7 @@
 package dev.ordo.sql.engine;
 
 import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SessionStatement;
@@ -87,7 +88,7 @@ final class UtilityPlans {
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
             execution.checkWriteAllowed("SET");
             execution.callSiteFunction(
-                    "set_config",
+                    SiteObjects.SET_CONFIG,
                     new Object[] {statement.name(), Identifiers.formatSettingValue(statement), statement.isLocal()});
             return new CompletedResult("SET");
         }

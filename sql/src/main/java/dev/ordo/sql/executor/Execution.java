@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -84,6 +85,9 @@ public final class Execution implements CatalogContext, ExecutionContext {
     Operator rootOperator;
 
     boolean isOutermostScanTaken;
+
+    /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
+    boolean isMaintainingIndex;
 
     public Execution(
             StatementRunner runner,
@@ -172,12 +176,15 @@ public final class Execution implements CatalogContext, ExecutionContext {
         roleOverride = newRoleName != null ? newRoleName : outerRoleName;
         searchPathOverride = newSearchPath != null ? newSearchPath : outerSearchPath;
         isWriteAllowed &= allowWrites;
+        boolean wasMaintainingIndex = isMaintainingIndex;
+        isMaintainingIndex = false;
         try {
             return action.get();
         } finally {
             roleOverride = outerRoleName;
             searchPathOverride = outerSearchPath;
             isWriteAllowed = wasWriteAllowed;
+            isMaintainingIndex = wasMaintainingIndex;
         }
     }
 
@@ -359,6 +366,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public long resolveObjectOid(SqlType type, String name) {
         long oid = new ObjectNames(catalog, getExpandedSearchPath()).resolveOid(type, name);
+        if (catalog.findObject((int) oid) instanceof SchemaObject object
+                && !getAccessControl().hasSchemaUsage(object)
+                && !usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
+            getAccessControl().checkSchemaUsage(object);
+        }
         if (!(catalog.findObject((int) oid) instanceof Sequence)) {
             reportCatalogRead();
         }
@@ -422,6 +434,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public int getLastSequenceOid() {
+        return context.getLastSequenceOid();
+    }
+
+    @Override
     public void setCurrentSequenceValue(Sequence sequence, long value) {
         context.setCurrentSequenceValue(sequence, value);
     }
@@ -443,12 +460,22 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public List<@Nullable Object[]> readSiteRelation(String name) {
-        return context.readSiteRelation(name);
+        return runSiteAction(() -> context.readSiteRelation(name));
+    }
+
+    /** Lets an execution whose context is this one pass its own role on. */
+    @Override
+    public <T extends @Nullable Object> T runSiteActionAs(String ownerName, Supplier<T> action) {
+        return runAs(ownerName, null, true, action);
+    }
+
+    private <T extends @Nullable Object> T runSiteAction(Supplier<T> action) {
+        return roleOverride == null ? action.get() : context.runSiteActionAs(roleOverride, action);
     }
 
     @Override
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
-        Object result = context.callSiteFunction(name, arguments);
+        Object result = this.<@Nullable Object>runSiteAction(() -> context.callSiteFunction(name, arguments));
         reloadSettings();
         return result;
     }
@@ -467,10 +494,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Makes a change of the session's role or search path apply to the rest of the statement. */
     private void reloadSettings() {
-        if (roleOverride != null && !sessionRoleName.equals(context.getRoleName())) {
-            throw new SqlException(
-                    SqlState.INSUFFICIENT_PRIVILEGE, "cannot set parameter \"role\" within security-definer function");
-        }
+
         if (searchPathOverride != null && !sessionSearchPath.equals(context.getSearchPath())) {
             throw SqlException.unsupported("changing search_path in a function that has its own");
         }

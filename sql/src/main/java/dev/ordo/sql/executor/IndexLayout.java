@@ -1,5 +1,7 @@
 package dev.ordo.sql.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
@@ -64,10 +66,18 @@ public final class IndexLayout {
     /** Returns the entry of the row in rowFrame, or null if a partial index omits it. */
     @Nullable
     Entry createEntry(Frame rowFrame, byte[] rowKey) {
-        if (predicate != null && !predicate.isTrue(rowFrame)) {
-            return null;
+        @Nullable Object[] values = evaluateKeys(rowFrame);
+        return values == null ? null : encodeEntry(values, rowKey);
+    }
+
+    /** Returns null if a partial index omits the row. Its functions need no EXECUTE, because a deletion evaluates them too. */
+    private @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame) {
+        rowFrame.execution.isMaintainingIndex = true;
+        try {
+            return predicate != null && !predicate.isTrue(rowFrame) ? null : rowFrame.evaluateAll(keyExpressions);
+        } finally {
+            rowFrame.execution.isMaintainingIndex = false;
         }
-        return encodeEntry(rowFrame.evaluateAll(keyExpressions), rowKey);
     }
 
     /** Returns the entry with the given key values. */
@@ -86,11 +96,10 @@ public final class IndexLayout {
 
     /** Returns the key under which this unique index would hold the row in rowFrame, or null if none can conflict. */
     byte @Nullable [] findUniqueKey(Frame rowFrame) {
-        if (predicate != null && !predicate.isTrue(rowFrame)) {
-            return null;
-        }
-        @Nullable Object[] values = rowFrame.evaluateAll(keyExpressions);
-        return Call.hasNull(values) ? null : encodeValues(prefix, index, values).toByteArray();
+        @Nullable Object[] values = evaluateKeys(rowFrame);
+        return values == null || Call.hasNull(values)
+                ? null
+                : encodeValues(prefix, index, values).toByteArray();
     }
 
     static ByteWriter encodeValues(byte[] prefix, Index index, @Nullable Object[] values) {
@@ -126,7 +135,7 @@ public final class IndexLayout {
 
     SqlException createUniqueViolation(Frame rowFrame, String messageFormat, String detailSuffix) {
         String key = TableLayout.describeKey(
-                tableLayout.getTable(), index.keys(), rowFrame.evaluateAll(keyExpressions), rowFrame.execution);
+                tableLayout.getTable(), index.keys(), requireNonNull(evaluateKeys(rowFrame)), rowFrame.execution);
         return TableWriter.createViolation(
                         SqlState.UNIQUE_VIOLATION,
                         messageFormat + " \"" + index.name() + "\"",

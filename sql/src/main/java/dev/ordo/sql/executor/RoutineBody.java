@@ -2,7 +2,9 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.function.FunctionBody;
@@ -22,7 +24,17 @@ public record RoutineBody(Routine routine, SqlType resultType)
     @Override
     public @Nullable Object apply(FunctionContext context, @Nullable Object[] arguments) {
         Execution execution = (Execution) context;
+        checkExecutePrivilege(execution);
         return execution.getRunner().callRoutine(routine, resultType, arguments, execution);
+    }
+
+    /** A stored definition is bound with its owner's privileges, but the role that evaluates it needs EXECUTE too. */
+    private void checkExecutePrivilege(Execution execution) {
+        if (!execution.isMaintainingIndex
+                && !execution.getAccessControl().hasPrivilege(routine, Privilege.EXECUTE)
+                && !execution.usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
+            throw AccessControl.createPermissionError(routine);
+        }
     }
 
     @Override

@@ -53,6 +53,15 @@ public final class StatefulFunctions {
     public static List<FunctionDefinition> createDefinitions(List<SiteObjects.Function> siteFunctions) {
         List<FunctionDefinition> definitions = new ArrayList<>();
         for (SiteObjects.Function function : siteFunctions) {
+            if (function.name().equals(SiteObjects.SET_CONFIG)) {
+                definitions.add(define(
+                                function.name(),
+                                function.argumentTypes(),
+                                function.resultType(),
+                                StatefulFunctions::changeSetting)
+                        .withNullArguments());
+                continue;
+            }
             definitions.add(define(
                     function.name(), function.argumentTypes(), function.resultType(), (execution, arguments) -> {
                         if (function.requiresSuperuser()) {
@@ -95,6 +104,25 @@ public final class StatefulFunctions {
         return definitions;
     }
 
+    private static @Nullable Object changeSetting(Execution execution, @Nullable Object[] arguments) {
+        Object name = arguments[0];
+        Object value = arguments[1];
+        boolean isLocal = arguments[2] instanceof Boolean flag && flag;
+        if (name == null) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        }
+        return value == null
+                ? execution.callSiteFunction(SiteObjects.RESET_CONFIG, new Object[] {name, isLocal})
+                : execution.callSiteFunction(SiteObjects.SET_CONFIG, new Object[] {name, value, isLocal});
+    }
+
+    private static long getLastSequenceValue(Execution execution) {
+        if (execution.getCatalog().findObject(execution.getLastSequenceOid()) instanceof Sequence sequence) {
+            checkSequencePrivilege(execution, sequence, Privilege.SELECT);
+        }
+        return execution.getCurrentSequenceValue(null);
+    }
+
     private static void addSequenceFunctions(List<FunctionDefinition> definitions) {
         definitions.add(define(
                 "nextval",
@@ -108,8 +136,7 @@ public final class StatefulFunctions {
                 Types.INT8,
                 (execution, arguments) ->
                         execution.getCurrentSequenceValue(getSequence(execution, arguments[0], Privilege.SELECT))));
-        definitions.add(
-                define("lastval", List.of(), Types.INT8, (execution, _) -> execution.getCurrentSequenceValue(null)));
+        definitions.add(define("lastval", List.of(), Types.INT8, (execution, _) -> getLastSequenceValue(execution)));
         definitions.add(
                 define("setval", List.of(Types.REGCLASS, Types.INT8), Types.INT8, StatefulFunctions::setSequenceValue));
         definitions.add(define(
@@ -151,10 +178,14 @@ public final class StatefulFunctions {
                     SqlState.WRONG_OBJECT_TYPE,
                     "\"" + TextFormat.format(Types.REGCLASS, oid, execution) + "\" is not a sequence");
         }
+        checkSequencePrivilege(execution, sequence, privilege);
+        return sequence;
+    }
+
+    private static void checkSequencePrivilege(Execution execution, Sequence sequence, Privilege privilege) {
         if (!execution.getAccessControl().hasPrivilege(sequence, Privilege.USAGE)) {
             execution.getAccessControl().checkPrivilege(sequence, privilege);
         }
-        return sequence;
     }
 
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments) {

@@ -5,6 +5,7 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.View;
@@ -278,6 +279,23 @@ final class Binder {
         }
     }
 
+    /** Checks USAGE on the schema of the object with oid, if the statement's own text names it. */
+    void checkSchemaUsage(int oid) {
+        if (isInStatementText()
+                && catalog.findObject(oid) instanceof SchemaObject object
+                && !access.hasSchemaUsage(object)
+                && !usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
+            access.checkSchemaUsage(object);
+        }
+    }
+
+    /** Checks a privilege of grantee that the replay of an entry below cluster version 4 does not check. */
+    void checkVersionedPrivilege(AccessControl grantee, SchemaObject object, Privilege privilege) {
+        if (!grantee.hasPrivilege(object, privilege) && !usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
+            throw AccessControl.createPermissionError(object);
+        }
+    }
+
     /** Records that the statement reads column, and returns its value. */
     Scalar readColumn(NamedValue column) {
         column.value().collectSlots(referencedSlots);
@@ -296,6 +314,7 @@ final class Binder {
         }
         SqlType baseType = type.scalarType();
         if (baseType.kind() == TypeKind.ENUM) {
+            checkSchemaUsage(baseType.oid());
             addDependency(baseType.oid(), 0);
         }
         return type;

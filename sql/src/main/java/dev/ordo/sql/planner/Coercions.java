@@ -189,6 +189,7 @@ final class Coercions {
                 && target.name().startsWith("reg")
                 && !((String) value).chars().allMatch(Character::isDigit)) {
             long oid = new ObjectNames(binder.catalog, binder.searchPath).resolveOid(target, (String) value);
+            binder.checkSchemaUsage((int) oid);
             binder.addDependency((int) oid, 0);
             return new Scalar.Constant(target, oid);
         }

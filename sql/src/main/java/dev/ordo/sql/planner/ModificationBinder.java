@@ -278,6 +278,9 @@ final class ModificationBinder {
                     "ON CONFLICT does not support deferrable unique constraints as arbiters");
         }
         if (clause.assignments().isEmpty()) {
+            if (!clause.targets().isEmpty() || clause.constraintName() != null) {
+                binder.checkVersionedPrivilege(binder.access, table, Privilege.SELECT);
+            }
             return new Modifications.ConflictAction(arbiters, null, null, 0);
         }
         if (clause.targets().isEmpty() && clause.constraintName() == null) {

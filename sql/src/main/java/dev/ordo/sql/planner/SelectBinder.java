@@ -201,6 +201,7 @@ final class SelectBinder {
                             name);
                 }
             }
+            new LockingPrivileges(binder, outerScope).checkItems(select.from(), clause.tables());
             for (Scope.RangeVariable variable : from.variables()) {
                 if (clause.tables().isEmpty() || clause.tables().contains(variable.name())) {
                     lockRelation(variable, clause.waitPolicy() == Query.WaitPolicy.SKIP_LOCKED, keySlots);
