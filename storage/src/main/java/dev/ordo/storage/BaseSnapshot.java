@@ -25,6 +25,7 @@ final class BaseSnapshot {
     private final org.rocksdb.Snapshot snapshot;
 
     private final long sequenceNumber;
+    private final EmptyRanges emptyRanges = new EmptyRanges();
 
     /** Captures RocksDB's current state, which is the state at {@code seqno}. */
     BaseSnapshot(Context context, long seqno) {
@@ -76,7 +77,10 @@ final class BaseSnapshot {
     /** Opens a cursor that bypasses the range cache. */
     TreeCursor scanTree(byte[] from, byte @Nullable [] to, boolean reverse, ReadMode mode, boolean fillsCache) {
         return new TreeCursor(
-                context, List.of(), new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache));
+                context,
+                List.of(),
+                new TreeCursor.Scan(from, to, reverse, sequenceNumber, mode, fillsCache),
+                emptyRanges);
     }
 
     /** Opens a blocking cursor over {@code upperRuns} and this snapshot, behind {@code lastKey} unless that is null. */

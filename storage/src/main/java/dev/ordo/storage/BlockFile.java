@@ -127,8 +127,7 @@ final class BlockFile implements AutoCloseable {
             } else if (result == 0) {
                 throw createCorruption("unexpected end of file", offset + readBytes);
             } else if (buffers.errno.get(JAVA_INT, 0) != EINTR) {
-                throw new StorageException("cannot read file=%s at offset=%d: %s"
-                        .formatted(path, offset, CLibrary.describeError(buffers.errno)));
+                throw StorageException.createReadError(path, offset, CLibrary.describeError(buffers.errno));
             }
         }
     }

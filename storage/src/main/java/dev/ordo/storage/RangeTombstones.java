@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,16 @@ final class RangeTombstones {
             }
         }
         return false;
+    }
+
+    /** Returns the fragment around {@code key} of the newest tombstone that the reader sees there, or null. */
+    @Nullable
+    Tombstone findNewestFragment(byte[] key, long readerSequenceNumber) {
+        int index = findFragment(key);
+        OptionalLong newest = Arrays.stream(sequenceNumbers[index])
+                .filter(number -> number <= readerSequenceNumber)
+                .max();
+        return newest.isEmpty() ? null : new Tombstone(startKeys[index], startKeys[index + 1], newest.getAsLong());
     }
 
     /** False proves that no tombstone overlaps {@code [from, to)}. */

@@ -2,6 +2,10 @@ package dev.ordo.storage;
 
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -24,9 +28,19 @@ public final class RocksStore implements Store {
     private final OverlayWriter writer;
     private final AtomicBoolean closed = new AtomicBoolean();
 
+    /** One thread, which ends when it is idle, because a training takes many megabytes of heap. */
+    private final Executor trainingExecutor = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            ThreadPriority.createBackgroundFactory("ordo-model-training"));
+
     private RocksStore(Path directory, StoreOptions options, boolean isOnlyCopy) {
         this.directory = directory;
         this.options = options;
+        StoreFiles.checkManifestExists(directory);
         RocksDatabase database = new RocksDatabase(directory, options, RocksDatabase.Access.READ_WRITE);
         database.checkNoForeignWrites();
         long seqno = database.readFlushedSeqno();
@@ -58,6 +72,7 @@ public final class RocksStore implements Store {
 
     /** Lets {@link #open} accept the closed store in {@code directory} although another program has written rows to it. */
     public static void acceptForeignWrites(Path directory) {
+        StoreFiles.checkManifestExists(directory);
         try (RocksDatabase database =
                 new RocksDatabase(directory, StoreFiles.OFFLINE_OPTIONS, RocksDatabase.Access.READ_WRITE)) {
             database.acceptForeignWrites();
@@ -106,10 +121,7 @@ public final class RocksStore implements Store {
 
     @Override
     public void enableValueCompression() {
-        context.database()
-                .enableValueCompression(task -> ThreadPriority.createBackgroundFactory("ordo-model-training")
-                        .newThread(task)
-                        .start());
+        context.database().enableValueCompression(trainingExecutor);
     }
 
     @Override

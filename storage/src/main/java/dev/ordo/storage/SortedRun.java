@@ -17,6 +17,11 @@ interface SortedRun {
         @Nullable
         VersionedValue readRow();
 
+        /** Returns a bound in the scan's direction up to which {@code tombstone} hides all entries from the current one on, or null. */
+        default byte @Nullable [] findHiddenBound(RangeTombstones.Tombstone tombstone) {
+            return null;
+        }
+
         @Override
         default void close() {}
     }

@@ -16,7 +16,7 @@ public final class StorageException extends RuntimeException {
         super(message + ": " + cause.getMessage(), cause);
     }
 
-    static StorageException createCorruption(Path file, String problem) {
+    public static StorageException createCorruption(Path file, String problem) {
         return new StorageException(
                 "file=%s is damaged".formatted(file),
                 new RocksDBException(problem, new Status(Status.Code.Corruption, Status.SubCode.None, null)));
@@ -25,6 +25,20 @@ public final class StorageException extends RuntimeException {
     /** Returns whether the stored data is damaged, so that opening the same files again cannot help. */
     public boolean isCorruption() {
         return hasCause(status -> status.getCode() == Status.Code.Corruption);
+    }
+
+    static StorageException createReadError(Path file, long offset, String problem) {
+        return new StorageException(
+                "cannot read file=%s at offset=%d".formatted(file, offset),
+                new RocksDBException(problem, new Status(Status.Code.IOError, Status.SubCode.None, "While pread")));
+    }
+
+    /** Returns whether the disk failed to read a file. RocksDB names the operation only in the text of its status. */
+    public boolean isReadError() {
+        return hasCause(status -> status.getCode() == Status.Code.IOError
+                && status.getState() != null
+                && (status.getState().contains("While pread")
+                        || status.getState().contains("While reading")));
     }
 
     boolean isDiskFull() {

@@ -4,7 +4,9 @@ import com.google.common.io.Files;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import java.io.File;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
@@ -54,6 +56,29 @@ public final class StoreFiles {
     /** Returns whether {@code fileName} names a table file. Those never change, so copies may be hard links. */
     public static boolean isTableFile(String fileName) {
         return fileName.endsWith(".sst");
+    }
+
+    /** Throws if CURRENT names no file. RocksDB reports that as an I/O error, and takes table files without CURRENT for garbage. */
+    static void checkManifestExists(Path directory) {
+        File currentFile = directory.resolve("CURRENT").toFile();
+        try {
+            boolean isMissing = currentFile.exists()
+                    ? !new File(
+                                    directory.toFile(),
+                                    Files.asCharSource(currentFile, StandardCharsets.ISO_8859_1)
+                                            .read()
+                                            .strip())
+                            .isFile()
+                    : listTableFiles(directory).length > 0;
+            if (isMissing) {
+                throw StorageException.createCorruption(
+                        currentFile.toPath(), "it is missing, or names a missing MANIFEST file");
+            }
+        } catch (FileNotFoundException e) {
+            throw new StorageException("cannot open file=" + currentFile, e);
+        } catch (IOException e) {
+            throw StorageException.createReadError(currentFile.toPath(), 0, e.toString());
+        }
     }
 
     /** Returns the size of the table files in {@code directory}, or 0 if it does not exist. */

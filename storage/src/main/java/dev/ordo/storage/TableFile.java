@@ -22,6 +22,8 @@ final class TableFile implements AutoCloseable {
     /** The entries of an ingested file store 0, and have this sequence number. */
     final long minSequenceNumber;
 
+    final long maxSequenceNumber;
+
     final List<RangeTombstones.Tombstone> tombstones = new ArrayList<>();
 
     private final BlockFile file;
@@ -37,6 +39,7 @@ final class TableFile implements AutoCloseable {
         this.smallestKey = metadata.smallestKey();
         this.largestKey = metadata.largestKey();
         this.minSequenceNumber = metadata.smallestSeqno();
+        this.maxSequenceNumber = metadata.largestSeqno();
         this.cache = cache;
         this.file = new BlockFile(Path.of(metadata.path(), metadata.fileName()));
         Map<String, SegmentReader> blocks;

@@ -181,6 +181,22 @@ final class TableRun implements SortedRun {
         }
 
         @Override
+        public byte @Nullable [] findHiddenBound(RangeTombstones.Tombstone tombstone) {
+            TableFile file = files[fileIndex];
+            // No row has the sequence number of a tombstone, which may itself be the file's newest entry.
+            if (file.maxSequenceNumber > tombstone.sequenceNumber()
+                    || file.minSequenceNumber >= tombstone.sequenceNumber()) {
+                return null;
+            }
+            if (scan.reverse()) {
+                return Keys.isBelow(file.smallestKey, tombstone.from())
+                        ? tombstone.from()
+                        : Keys.getSuccessor(file.smallestKey);
+            }
+            return Keys.isBelow(file.largestKey, tombstone.to()) ? file.largestKey : tombstone.to();
+        }
+
+        @Override
         public void close() {
             ReadBuffers.getCurrent().releaseCursor(block);
         }

@@ -10,6 +10,9 @@ final class TreeCursor implements AutoCloseable {
     /** Skipping more deleted or outdated entries in one step would hold up an event loop like a disk read. */
     private static final int MAX_NON_BLOCKING_SKIP_COUNT = 1000;
 
+    /** After each so many skipped entries, a blocking step checks whether it can seek past the next ones. */
+    private static final int SEEK_INTERVAL = 32;
+
     /** A scan of {@code [from, to)} in the RocksDB snapshot at {@code sequenceNumber}. */
     record Scan(
             byte[] from,
@@ -19,13 +22,12 @@ final class TreeCursor implements AutoCloseable {
             ReadMode mode,
             boolean fillsCache) {
         Scan resumeAfter(byte[] key) {
-            return new Scan(
-                    reverse ? from : Keys.getSuccessor(key),
-                    reverse ? key : to,
-                    reverse,
-                    sequenceNumber,
-                    mode,
-                    fillsCache);
+            return resumeAt(reverse ? key : Keys.getSuccessor(key));
+        }
+
+        /** Replaces the bound at which the scan starts. */
+        Scan resumeAt(byte[] bound) {
+            return new Scan(reverse ? from : bound, reverse ? bound : to, reverse, sequenceNumber, mode, fillsCache);
         }
     }
 
@@ -50,17 +52,24 @@ final class TreeCursor implements AutoCloseable {
     /** Runs that override those of the tree, newest first. */
     private final List<SortedRun> upperRuns;
 
+    private final EmptyRanges emptyRanges;
     private Scan scan;
     /** The version that the sources belong to. */
     private @Nullable TreeVersion version;
 
     private @Nullable Source firstSource;
     private boolean checksTombstones;
-    private int skipCount;
+    private long skipCount;
     private byte @Nullable [] key;
     private @Nullable VersionedValue row;
 
     TreeCursor(BaseSnapshot.Context context, List<SortedRun> upperRuns, Scan scan) {
+        this(context, upperRuns, scan, new EmptyRanges());
+    }
+
+    /** {@code emptyRanges} is shared by cursors with the same {@code upperRuns} and sequence number. */
+    TreeCursor(BaseSnapshot.Context context, List<SortedRun> upperRuns, Scan scan, EmptyRanges emptyRanges) {
+        this.emptyRanges = emptyRanges;
         this.upperRuns = upperRuns;
         this.context = context;
         this.scan = scan;
@@ -84,7 +93,14 @@ final class TreeCursor implements AutoCloseable {
                 if (current != version) {
                     openSources(current);
                 }
-                return findRow(current);
+                byte[] previousKey = key;
+                Scan previousScan = scan;
+                boolean hasRow = findRow(current);
+                if (skipCount > MAX_NON_BLOCKING_SKIP_COUNT) {
+                    recordEmptyRange(
+                            previousKey == null ? previousScan : previousScan.resumeAfter(previousKey), hasRow);
+                }
+                return hasRow;
             } catch (StorageException e) {
                 context.tree().prepareRetry(current, e, scan.mode());
             } finally {
@@ -101,15 +117,64 @@ final class TreeCursor implements AutoCloseable {
         }
         checksTombstones = current.tombstones.mayOverlap(scan.from(), scan.to());
         for (int index = 0; index < upperRuns.size() + current.runs.length; index++) {
-            SortedRun run = index < upperRuns.size() ? upperRuns.get(index) : current.runs[index - upperRuns.size()];
-            firstSource = new Source(index, run.openCursor(scan), scan.from(), firstSource);
-            advanceFirstSource(firstSource);
+            openSource(current, index, scan);
         }
+    }
+
+    private void openSource(TreeVersion current, int index, Scan sourceScan) {
+        SortedRun run = index < upperRuns.size() ? upperRuns.get(index) : current.runs[index - upperRuns.size()];
+        firstSource = new Source(index, run.openCursor(sourceScan), sourceScan.from(), firstSource);
+        advanceFirstSource(firstSource);
+    }
+
+    /** Records that {@code step} has no row before the current one, or none at all. */
+    private void recordEmptyRange(Scan step, boolean hasRow) {
+        emptyRanges.addRange(
+                hasRow && step.reverse() ? Keys.getSuccessor(getKey()) : step.from(),
+                hasRow && !step.reverse() ? getKey() : step.to());
+    }
+
+    private void seekPastDeletedEntries(TreeVersion current, Source source) {
+        EmptyRanges.Range range = emptyRanges.findRange(source.key);
+        if (range != null) {
+            byte[] bound = scan.reverse() ? range.from() : range.to();
+            close();
+            if (bound != null && isInsideScan(bound)) {
+                scan = scan.resumeAt(bound);
+                key = null;
+                openSources(current);
+            }
+        } else if (checksTombstones) {
+            seekPastTombstone(current, source);
+        }
+    }
+
+    /** Skips the rest of the source's file within a range tombstone that is newer than all of that file. */
+    private void seekPastTombstone(TreeVersion current, Source source) {
+        RangeTombstones.Tombstone tombstone = current.tombstones.findNewestFragment(source.key, scan.sequenceNumber());
+        byte[] bound = tombstone == null ? null : source.cursor.findHiddenBound(tombstone);
+        if (bound != null && Keys.isBelow(source.key, bound) != scan.reverse()) {
+            firstSource = source.next;
+            source.cursor.close();
+            if (isInsideScan(bound)) {
+                openSource(current, source.runIndex, scan.resumeAt(bound));
+            }
+        }
+    }
+
+    private boolean isInsideScan(byte[] bound) {
+        return Keys.isBelow(scan.from(), bound) && Keys.isBelow(bound, scan.to());
     }
 
     private boolean findRow(TreeVersion current) {
         skipCount = 0;
+        long nextSeekCount = SEEK_INTERVAL;
         for (Source source; (source = firstSource) != null; ) {
+            if (skipCount >= nextSeekCount && scan.mode() == ReadMode.BLOCKING) {
+                nextSeekCount = skipCount + SEEK_INTERVAL;
+                seekPastDeletedEntries(current, source);
+                continue;
+            }
             long sequenceNumber;
             if (Arrays.equals(source.key, key)
                     || (sequenceNumber = source.cursor.readSequenceNumber()) > scan.sequenceNumber()) {
@@ -137,7 +202,7 @@ final class TreeCursor implements AutoCloseable {
     }
 
     private boolean skipEntry(Source source) {
-        if (scan.mode() == ReadMode.NON_BLOCKING && ++skipCount > MAX_NON_BLOCKING_SKIP_COUNT) {
+        if (++skipCount > MAX_NON_BLOCKING_SKIP_COUNT && scan.mode() == ReadMode.NON_BLOCKING) {
             throw refuseSkipping();
         }
         return advanceFirstSource(source);

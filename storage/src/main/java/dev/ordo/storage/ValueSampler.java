@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class ValueSampler {
 
     private static final int MAX_TABLE_COUNT = 1024;
     private static final int MAX_OPEN_SAMPLE_COUNT = 8;
+    private static final int MAX_PENDING_SAMPLE_COUNT = 8;
     private static final int MAX_PREFIX_BYTES = 6;
 
     private static final class Table {
@@ -35,6 +37,9 @@ final class ValueSampler {
 
     private final StoredModels models;
     private final Executor trainingExecutor;
+
+    /** Bounds the complete samples that wait for their training. */
+    private final Semaphore pendingSamplePermits = new Semaphore(MAX_PENDING_SAMPLE_COUNT);
     /** The least recently written first. */
     private final SequencedMap<Long, Table> tablesByPrefix = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -69,10 +74,15 @@ final class ValueSampler {
         sample.add(value);
         if (table.remainingBytes <= -SAMPLE_BYTES) {
             openSamples.remove(table);
+            if (!pendingSamplePermits.tryAcquire()) {
+                table.remainingBytes = MIN_INTERVAL_BYTES;
+                return;
+            }
             table.intervalBytes = Math.min(MAX_INTERVAL_BYTES, 4 * table.intervalBytes);
             table.remainingBytes = table.intervalBytes;
             table.selection = CompletableFuture.<StoredModels.@Nullable Encoder>supplyAsync(
-                    () -> ModelSelector.selectModel(sample, models), trainingExecutor);
+                            () -> ModelSelector.selectModel(sample, models), trainingExecutor)
+                    .whenComplete((_, _) -> pendingSamplePermits.release());
         } else if (openSamples.size() > MAX_OPEN_SAMPLE_COUNT) {
             openSamples.sequencedKeySet().removeFirst().remainingBytes = MIN_INTERVAL_BYTES;
         }
