@@ -210,7 +210,8 @@ public final class Attachments {
     /** Notes that a replica's run ended at seqno. It reads again only on a later lease, and after new attaches. */
     public void handleRunEnd(int replicaId, long seqno) {
         detachAllAt(replicaId);
-        progress.recordAppliedSeqno(replicaId, seqno);
+        progress.resetAppliedSeqno(replicaId, seqno);
+        leasesBySite.get(replicaId).forgetRenewals();
         if (replicaId == siteId) {
             for (LocalClient client : localClients.values()) {
                 client.isRetired = true;
@@ -231,6 +232,8 @@ public final class Attachments {
     /** Notes a lease message. It also shows its origin's progress, for the case that no direct link carries reports. */
     public void handleLease(int originSiteId, Message.Lease lease, long nowNanos) {
         if (lease.isStarting()) {
+            releaseWaiters(originSiteId, nowNanos);
+            progress.resetAppliedSeqno(originSiteId, 0);
             detachAllAt(originSiteId);
         }
         leasesBySite.get(originSiteId).handleRenewal(lease, nowNanos);

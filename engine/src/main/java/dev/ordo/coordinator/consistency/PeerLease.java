@@ -20,7 +20,7 @@ final class PeerLease {
     private static final long UPTIME_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(1);
 
     /** A lease message: when it was sent on the peer's clock, and when it was applied on this site's. */
-    private record Renewal(long uptimeNanos, long appliedNanos) {}
+    private record Renewal(long uptimeNanos, long wallClockMillis, long appliedNanos) {}
 
     /**
      * The renewals that the peer sent within a lease's duration before its latest, oldest first. Older ones are dropped,
@@ -40,19 +40,31 @@ final class PeerLease {
         return endNanos;
     }
 
+    /** Must precede the first renewal of another process, whose uptime is not comparable. */
+    void forgetRenewals() {
+        renewals.clear();
+    }
+
     void handleRenewal(Message.Lease lease, long nowNanos) {
         long sendNanos = nowNanos;
         if (lease.isStarting() || lease.uptimeMicros() == 0) {
-            renewals.clear(); // They may stem from an earlier run of the peer.
+            forgetRenewals(); // They may stem from an earlier run of the peer.
         }
         if (lease.uptimeMicros() != 0) {
             long uptimeNanos = TimeUnit.MICROSECONDS.toNanos(lease.uptimeMicros());
+            if (!renewals.isEmpty() && uptimeNanos < renewals.getLast().uptimeNanos()) {
+                forgetRenewals();
+            }
             renewals.removeIf(renewal -> uptimeNanos - renewal.uptimeNanos() > Timeouts.LEASE_NANOS);
             for (Renewal renewal : renewals) {
-                long intervalNanos = uptimeNanos - renewal.uptimeNanos() + UPTIME_RESOLUTION_NANOS;
+                // The uptime omits a suspension of the peer's machine, which its wall clock includes.
+                long intervalNanos = Math.max(
+                        uptimeNanos - renewal.uptimeNanos() + UPTIME_RESOLUTION_NANOS,
+                        TimeUnit.MILLISECONDS.toNanos(
+                                Math.min(lease.wallClockMillis() - renewal.wallClockMillis() + 1, Integer.MAX_VALUE)));
                 sendNanos += Math.min(0, renewal.appliedNanos() + addClockTolerance(intervalNanos) - sendNanos);
             }
-            renewals.addLast(new Renewal(uptimeNanos, nowNanos));
+            renewals.addLast(new Renewal(uptimeNanos, lease.wallClockMillis(), nowNanos));
         }
         endNanos += Math.max(0, sendNanos + addClockTolerance(Timeouts.LEASE_NANOS) - endNanos);
     }

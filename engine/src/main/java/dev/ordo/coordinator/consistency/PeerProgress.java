@@ -62,6 +62,11 @@ public final class PeerProgress {
         appliedSeqnoBySite.accumulateAndGet(peerSiteId, seqno, Math::max);
     }
 
+    /** Forgets what earlier runs with this id have reported. They may have applied another history. */
+    void resetAppliedSeqno(int peerSiteId, long seqno) {
+        appliedSeqnoBySite.set(peerSiteId, seqno);
+    }
+
     /** Sets the delay that this site reports. Before its first lease, its queue stems from its downtime and not from the load. */
     public void setLocalDelay(long delayNanos, long nowNanos) {
         hasCaughtUp |= isLeaseCurrent.getAsBoolean();

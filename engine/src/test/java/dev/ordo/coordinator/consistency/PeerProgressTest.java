@@ -56,7 +56,7 @@ class PeerProgressTest {
     }
 
     /** Records the last message, at a constant time. */
-    private static final class ReportNetwork implements Cluster, Scheduler {
+    static final class ReportNetwork implements Cluster, Scheduler {
         private byte[] lastMessage = new byte[0];
 
         @Override
