@@ -46,6 +46,7 @@ public final class Broadcast {
     private final Follower follower;
     private final Stability stability;
     private final Rejoining rejoining;
+    private final ForkDetector forks;
     private final LogRepair repair;
     private final LogServer logServer;
     private final Placement placement;
@@ -95,12 +96,13 @@ public final class Broadcast {
         sequencer = new Sequencer(site, peers, log, pool, election);
         follower = new Follower(site, peers, log, disk, pool, election);
         stability = new Stability(site, peers, log, disk, election, outbox);
-        rejoining = new Rejoining(site, peers, log, disk, election, recoveredLog.pastIncarnations);
+        rejoining = new Rejoining(site, peers, log, disk, election, recoveredLog);
+        forks = new ForkDetector(site, log, election, delivery);
         repair = new LogRepair(site, peers, log, disk, election, delivery);
         logServer = new LogServer(site, peers, log, disk, pool, election);
         placement = new Placement(site, peers, log, disk, election, sequencer);
         membership = new Membership(site, peers, log, election, sequencer, placement);
-        heartbeats = new Heartbeats(site, peers, log, disk, election, delivery, stability, rejoining, placement);
+        heartbeats = new Heartbeats(site, peers, log, disk, election, delivery, stability, rejoining, placement, forks);
         PhasePolicy policy = new PhasePolicy(site, peers, log, heartbeats, placement);
         timestampOrder = new TimestampOrder(site, peers, log, pool, election, sequencer, outbox, policy);
     }
@@ -153,14 +155,16 @@ public final class Broadcast {
     public void handleFrame(int sourceSiteId, byte[] frame) {
         beginEvent();
         Peer peer = getSender(sourceSiteId);
-        peer.recordFrame(true);
         Message message = MessageCodec.decode(frame);
         if (!(message instanceof Relayed relayed)) {
-            handleMessage(peer, message, true);
-        } else if (relayed.destinationSiteId() == site.id) {
-            Peer source = getSender(relayed.sourceSiteId());
-            source.recordFrame(false);
-            handleMessage(source, MessageCodec.decode(relayed.frame()), false);
+            receiveMessage(peer, message, true);
+            return;
+        }
+        if (!forks.hasConflict(peer.id)) {
+            peer.recordFrame(true);
+        }
+        if (relayed.destinationSiteId() == site.id) {
+            receiveMessage(getSender(relayed.sourceSiteId()), MessageCodec.decode(relayed.frame()), false);
         } else if (relayed.sourceSiteId() == sourceSiteId) {
             peers.forward(relayed, frame);
         }
@@ -211,6 +215,11 @@ public final class Broadcast {
     public void beginStateTransfer(OrderState checkpoint) {
         beginEvent();
         long seqno = checkpoint.getSeqno();
+        if (checkpoint.getView() > log.getStableState().getView() && !checkpoint.mayExtend(log.getStableState())) {
+            delivery.reportLostEntries(
+                    "the checkpoint at seqno=%d lacks entries that were stable here, up to stableSeqno=%d"
+                            .formatted(seqno, log.getStableSeqno()));
+        }
         delivery.beginStateTransfer();
         repair.cancel();
         election.observeView(checkpoint.getView());
@@ -235,6 +244,12 @@ public final class Broadcast {
     /** Runs timers and emits coalesced effects. Returns the nanoseconds after which it must be called again. */
     public long flush() {
         beginEvent();
+        if (forks.isLocalFork()) {
+            disk.writeEntries();
+            delivery.flush();
+            forks.checkLocalFork();
+            return site.failureTimeoutNanos / TIMER_RUNS_PER_TIMEOUT;
+        }
         submissions.flush();
         long delayNanos = follower.flush();
         announceConfiguration();
@@ -269,7 +284,7 @@ public final class Broadcast {
             // A site with an old log may know none of the sites that can bring it up to date.
             if (SiteSet.contains(log.getRecipientSet(), peer.id)
                     || (peer.isConnected && peer.report.serves(site.id) && delivery.awaitsState())) {
-                peerStatuses.add(peer.getStatus());
+                peerStatuses.add(peer.getStatus(log.getLastPosition()));
             }
         }
         return new BroadcastStatus(
@@ -307,6 +322,17 @@ public final class Broadcast {
             throw new WireFormatException("invalid sender: sourceSiteId=%d, siteId=%d".formatted(siteId, site.id));
         }
         return peers.get(siteId);
+    }
+
+    /** Drops the messages between two histories. */
+    private void receiveMessage(Peer peer, Message message, boolean isDirect) {
+        if (message instanceof Heartbeat heartbeat) {
+            forks.handleHeartbeat(peer.id, heartbeat, heartbeats.seesProgress());
+        }
+        if (!forks.isLocalFork() && !forks.hasConflict(peer.id)) {
+            peer.recordFrame(isDirect);
+            handleMessage(peer, message, isDirect);
+        }
     }
 
     private void handleMessage(Peer peer, Message message, boolean isDirect) {
@@ -375,7 +401,11 @@ public final class Broadcast {
 
     /** Repeats this site's requests for a rejoin and for a configuration until the log answers them. */
     private void sendRequests() {
-        if (rejoining.takeRequestTurn()) {
+        // A new incarnation would erase the counter by which a checkpoint shows that the order lacks this site's
+        // commits.
+        boolean isLogRetained = election.getSequencerId() == site.id
+                || peers.get(election.getSequencerId()).report.firstSeqno() <= log.getLastSeqno() + 1;
+        if (isLogRetained && rejoining.takeRequestTurn()) {
             sendToSequencer(rejoining.createRequest());
         }
         Configuration proposal = proposedConfiguration;

@@ -23,6 +23,8 @@ public record BroadcastSettings(
         long maxInFlightBytes,
         long maxUnappliedBytes,
         Ordering ordering) {
+    static final int HEARTBEATS_PER_TIMEOUT = 8;
+
     /** Settings for round trips of up to 160 ms. */
     public static final BroadcastSettings DEFAULT = new BroadcastSettings(
             TimeUnit.MILLISECONDS.toNanos(400),
@@ -63,7 +65,7 @@ public record BroadcastSettings(
     }
 
     long getHeartbeatIntervalNanos() {
-        return failureTimeoutNanos / 8;
+        return failureTimeoutNanos / HEARTBEATS_PER_TIMEOUT;
     }
 
     /** Returns the size at which an order message or a log response is closed. */

@@ -48,6 +48,7 @@ public record BroadcastStatus(
      * @param relaySiteId the site that forwards messages to it, or 0
      * @param roundTripNanos the recent minimum on the direct link, or 0 if unknown
      * @param firstSeqno the first entry that its log retains
+     * @param hasLaterLog whether its log ends after this site's, by view and then by seqno
      */
     public record PeerStatus(
             int siteId,
@@ -58,7 +59,8 @@ public record BroadcastStatus(
             boolean isDiskStalled,
             long firstSeqno,
             long lastSeqno,
-            long appliedSeqno) {}
+            long appliedSeqno,
+            boolean hasLaterLog) {}
 
     /** Totals since the process started. */
     public record Counters(

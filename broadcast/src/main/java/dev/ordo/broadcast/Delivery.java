@@ -22,6 +22,7 @@ final class Delivery {
     private boolean hasAppliedState;
     private boolean isTransferRequired;
     private boolean isTransferRunning;
+    private boolean hasReportedLoss;
 
     Delivery(LocalSite site, ReplicatedLog log, DiskQueue disk, DeliveryListener listener, RecoveredLog recovered) {
         this.site = site;
@@ -50,7 +51,16 @@ final class Delivery {
     void requireStateTransfer(String reason, boolean hasLostEntries) {
         if (!isTransferRequired) {
             isTransferRequired = true;
+            hasReportedLoss |= hasLostEntries;
             listener.requireStateTransfer(reason, hasLostEntries);
+        }
+    }
+
+    /** Has the applied state kept, although a transfer was already required for another reason. */
+    void reportLostEntries(String reason) {
+        if (hasAppliedState && !hasReportedLoss) {
+            isTransferRequired = false;
+            requireStateTransfer(reason, true);
         }
     }
 

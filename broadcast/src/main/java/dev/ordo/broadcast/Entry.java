@@ -55,7 +55,7 @@ public record Entry(long seqno, long view, long stableSeqno, Body body) {
         }
     }
 
-    /** Decodes the result of {@link #encode}, or throws {@link WireFormatException}. */
+    /** Decodes the result of {@link #encode}, which padding may follow, or throws {@link WireFormatException}. */
     public static Entry decode(byte[] bytes) {
         WireReader reader = new WireReader(bytes);
         reader.expectVersion("log entry", FORMAT_VERSION);

@@ -18,6 +18,7 @@ final class Heartbeats {
     private final Stability stability;
     private final Rejoining rejoining;
     private final Placement placement;
+    private final ForkDetector forks;
     private Standing sentStanding = SiteReport.UNKNOWN.standing();
     private long sentNanos;
     private long stableSeqno;
@@ -36,7 +37,8 @@ final class Heartbeats {
             Delivery delivery,
             Stability stability,
             Rejoining rejoining,
-            Placement placement) {
+            Placement placement,
+            ForkDetector forks) {
         this.site = site;
         this.peers = peers;
         this.log = log;
@@ -46,6 +48,7 @@ final class Heartbeats {
         this.stability = stability;
         this.rejoining = rejoining;
         this.placement = placement;
+        this.forks = forks;
     }
 
     void prepareShutdown() {
@@ -108,9 +111,7 @@ final class Heartbeats {
                 isEligible(),
                 election.seeksSequencer(),
                 seesProgress());
-        if (standing.equals(sentStanding)
-                && !hasRouteChanged
-                && site.getNanosSince(sentNanos) < site.settings.getHeartbeatIntervalNanos()) {
+        if (standing.equals(sentStanding) && !hasRouteChanged && site.getNanosSince(sentNanos) < getIntervalNanos()) {
             return;
         }
         sentStanding = standing;
@@ -127,7 +128,7 @@ final class Heartbeats {
                 placement.getAdvertisedCostMillis(),
                 peers.getRoundTripMicros());
         for (Peer peer : peers.getAll()) {
-            if (SiteSet.contains(log.getRecipientSet(), peer.id) || peer.isAlive()) {
+            if (SiteSet.contains(log.getRecipientSet(), peer.id) || peer.isAlive() || forks.hasConflict(peer.id)) {
                 Heartbeat heartbeat = new Heartbeat(
                         site.incarnation,
                         site.getElapsedNanos(),
@@ -136,10 +137,22 @@ final class Heartbeats {
                         peer.ack,
                         getSeenVoteView(peer),
                         log.getLastState().getIncarnation(peer.id),
-                        site.settings.ordering());
+                        site.settings.ordering(),
+                        forks.createExtension(peer.id));
                 peers.sendHeartbeat(peer, heartbeat);
             }
         }
+    }
+
+    /** Returns the interval that the site with the shortest failure timeout expects. */
+    private long getIntervalNanos() {
+        long failureTimeoutNanos = site.failureTimeoutNanos;
+        for (Peer peer : peers.getAll()) {
+            if (peer.isAlive()) {
+                failureTimeoutNanos = Math.min(failureTimeoutNanos, peer.failureTimeoutNanos);
+            }
+        }
+        return failureTimeoutNanos / BroadcastSettings.HEARTBEATS_PER_TIMEOUT;
     }
 
     /** A candidate's own vote is durable before it requests others, so this site's vote on disk is evidence too. */
@@ -161,7 +174,7 @@ final class Heartbeats {
                         == SiteSet.EMPTY;
     }
 
-    private boolean seesProgress() {
+    boolean seesProgress() {
         if (election.getRole() == Role.SEQUENCER) {
             return site.getNanosSince(progressNanos) < PROGRESS_TIMEOUTS * site.failureTimeoutNanos
                     && log.isMajority(

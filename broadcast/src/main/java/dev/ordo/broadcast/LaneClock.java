@@ -9,6 +9,8 @@ final class LaneClock {
     private boolean isSynchronized;
     private long offsetNanos;
     private long sampledNanos;
+    private long windowStartNanos;
+    private long windowMaximumNanos = Long.MIN_VALUE;
 
     LaneClock(LocalSite site) {
         this.site = site;
@@ -25,5 +27,12 @@ final class LaneClock {
         offsetNanos = isSynchronized ? Math.max(sampleNanos, offsetNanos - driftNanos) : sampleNanos;
         sampledNanos = site.getElapsedNanos();
         isSynchronized = true;
+        // The estimate follows a local clock that runs fast, because it exceeds no sample of a whole window.
+        windowMaximumNanos = Math.max(windowMaximumNanos, sampleNanos);
+        if (!site.isRecent(windowStartNanos)) {
+            offsetNanos = Math.min(offsetNanos, windowMaximumNanos);
+            windowStartNanos = site.getNowNanos();
+            windowMaximumNanos = Long.MIN_VALUE;
+        }
     }
 }

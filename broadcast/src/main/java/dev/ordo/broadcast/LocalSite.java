@@ -24,7 +24,7 @@ final class LocalSite {
     long mergedEntryCount;
 
     private final LongSupplier nanoClock;
-    private final long startClockNanos;
+    private long clockNanos;
     private long elapsedNanos;
     private long congestionNanos;
     private long nowNanos = START_NANOS;
@@ -37,7 +37,7 @@ final class LocalSite {
         this.random = random;
         this.queueDelay = new QueueDelay(failureTimeoutNanos);
         this.incarnation = random.nextLong() | 1;
-        this.startClockNanos = nanoClock.getAsLong();
+        this.clockNanos = nanoClock.getAsLong();
     }
 
     /**
@@ -45,9 +45,12 @@ final class LocalSite {
      * was paused does not blame its peers for the silence.
      */
     void advanceTime() {
-        long previousElapsedNanos = elapsedNanos;
-        elapsedNanos = nanoClock.getAsLong() - startClockNanos;
-        nowNanos += Math.clamp(elapsedNanos - previousElapsedNanos, 0, failureTimeoutNanos / 4);
+        long previousClockNanos = clockNanos;
+        clockNanos = nanoClock.getAsLong();
+        // A backward step counts as 0, because peers take a falling elapsed time for a restored memory snapshot.
+        long stepNanos = Math.max(0, clockNanos - previousClockNanos);
+        elapsedNanos += stepNanos;
+        nowNanos += Math.min(stepNanos, failureTimeoutNanos / 4);
     }
 
     /** Returns the protocol time, for timeouts. */

@@ -1,6 +1,7 @@
 package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.RejoinRequest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * view are stable. Any majority of it then intersects any majority of a configuration that is still in use.
  */
 final class Membership {
+    /** How many failure timeouts lie between two views for the payloads of a non-member that keeps sending. */
+    private static final int NON_MEMBER_TIMEOUTS = 12;
+
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
@@ -20,6 +24,11 @@ final class Membership {
     private final Placement placement;
     private long memberSet;
     private long membersUnchangedNanos;
+    private long viewEntryNanos;
+
+    /** By site id: the counter of its last payload before the latest {@link View} entry. */
+    private final long[] viewEntryCounters = new long[Configuration.MAX_SITE_ID + 1];
+
     private @Nullable Configuration forcedConfiguration;
 
     Membership(
@@ -38,7 +47,7 @@ final class Membership {
     }
 
     void startView() {
-        memberSet = findMembers();
+        recordViewEntry(findMembers());
         sequencer.startView(SiteSet.toList(memberSet), election.getReason());
         if (election.getReason() == View.Reason.FORCED && forcedConfiguration != null) {
             sequencer.order(forcedConfiguration);
@@ -87,15 +96,30 @@ final class Membership {
             return;
         }
         long currentMemberSet = findMembers();
-        if (currentMemberSet == memberSet) {
+        if (currentMemberSet == memberSet && !hasOrderedNonMemberPayload()) {
             membersUnchangedNanos = site.getNowNanos();
         } else if (!site.isRecent(membersUnchangedNanos)) {
-            memberSet = currentMemberSet;
+            recordViewEntry(currentMemberSet);
             membersUnchangedNanos = site.getNowNanos();
             sequencer.order(
                     new View(election.getView(), site.id, SiteSet.toList(memberSet), View.Reason.MEMBERS_CHANGED));
         }
         promoteSite();
+    }
+
+    private void recordViewEntry(long nextMemberSet) {
+        memberSet = nextMemberSet;
+        viewEntryNanos = site.getNowNanos();
+        Arrays.setAll(viewEntryCounters, log.getLastState()::getCounter);
+    }
+
+    /** Only a {@link View} entry releases what a non-member's payload has acquired, such as an advisory lock. */
+    private boolean hasOrderedNonMemberPayload() {
+        boolean isOverdue = site.getNanosSince(viewEntryNanos) >= NON_MEMBER_TIMEOUTS * site.failureTimeoutNanos;
+        return peers.select(peer -> !SiteSet.contains(memberSet, peer.id)
+                        && (isOverdue || !peer.isAlive())
+                        && log.getLastState().getCounter(peer.id) != viewEntryCounters[peer.id])
+                != SiteSet.EMPTY;
     }
 
     private void promoteSite() {

@@ -1,6 +1,7 @@
 package dev.ordo.broadcast;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What sites send to each other. Any message may be lost, duplicated or reordered. */
 sealed interface Message {
@@ -21,8 +22,35 @@ sealed interface Message {
             LogPosition seenAck,
             long seenVoteView,
             long seenIncarnation,
-            Ordering ordering)
-            implements Message {}
+            Ordering ordering,
+            @Nullable Extension extension)
+            implements Message {
+        Heartbeat(
+                long incarnation,
+                long sentNanos,
+                SiteReport report,
+                Echo echo,
+                LogPosition seenAck,
+                long seenVoteView,
+                long seenIncarnation,
+                Ordering ordering) {
+            this(incarnation, sentNanos, report, echo, seenAck, seenVoteView, seenIncarnation, ordering, null);
+        }
+    }
+
+    /**
+     * The trailing fields of a heartbeat, which releases up to 0.2.0 neither send nor read.
+     *
+     * @param isSoleVoter whether the sender has a state, and is the only voter of its latest configuration
+     * @param forkedIncarnation the destination's incarnation if the sender has proven its history to be a fork, or 0
+     */
+    record Extension(
+            long configurationVersion,
+            long stableConfigurationVersion,
+            boolean isSoleVoter,
+            boolean isSuspect,
+            long forkedIncarnation,
+            long failureTimeoutNanos) {}
 
     /** A heartbeat's identity, and how long its receiver held it before this reply. */
     record Echo(long incarnation, long sentNanos, long heldNanos) {}

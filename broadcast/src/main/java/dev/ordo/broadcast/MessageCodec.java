@@ -233,6 +233,22 @@ final class MessageCodec {
         writePosition(writer, heartbeat.seenAck());
         writer.writeVarLong(heartbeat.seenVoteView()).writeLong(heartbeat.seenIncarnation());
         writer.writeBoolean(heartbeat.ordering() == Ordering.TIMESTAMP);
+        Message.Extension extension = heartbeat.extension();
+        if (extension != null) {
+            writer.writeVarLong(extension.configurationVersion()).writeVarLong(extension.stableConfigurationVersion());
+            writer.writeBoolean(extension.isSoleVoter()).writeBoolean(extension.isSuspect());
+            writer.writeVarLong(extension.forkedIncarnation()).writeVarLong(extension.failureTimeoutNanos());
+        }
+    }
+
+    private static Message.Extension readExtension(WireReader reader) {
+        return new Message.Extension(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readVarLong(),
+                reader.readVarLong());
     }
 
     private static Heartbeat readHeartbeat(WireReader reader) {
@@ -252,7 +268,8 @@ final class MessageCodec {
                 seenAck,
                 seenVoteView,
                 isExtended ? reader.readLong() : 0,
-                isExtended && reader.readBoolean() ? Ordering.TIMESTAMP : Ordering.SEQUENCER);
+                isExtended && reader.readBoolean() ? Ordering.TIMESTAMP : Ordering.SEQUENCER,
+                reader.hasRemaining() ? readExtension(reader) : null);
     }
 
     private static void writeReport(WireWriter writer, SiteReport report) {

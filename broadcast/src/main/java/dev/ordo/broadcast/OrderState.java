@@ -88,6 +88,18 @@ public final class OrderState {
         view = entry.view();
     }
 
+    /** Returns false if this state provably does not follow from {@code earlier}, because it lacks one of its entries. */
+    boolean mayExtend(OrderState earlier) {
+        for (int siteId = 1; siteId < incarnations.length; siteId++) {
+            if (incarnations[siteId] == earlier.incarnations[siteId]
+                    ? counters[siteId] < earlier.counters[siteId]
+                    : incarnations[siteId] == 0) {
+                return false;
+            }
+        }
+        return seqno >= earlier.seqno && configuration.version() >= earlier.configuration.version();
+    }
+
     /** Returns an independent copy. */
     public OrderState copy() {
         OrderState copy = new OrderState(seqno, view, configuration);

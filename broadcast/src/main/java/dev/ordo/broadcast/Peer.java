@@ -17,6 +17,10 @@ final class Peer {
 
     SiteReport report = SiteReport.UNKNOWN;
     Ordering ordering = Ordering.SEQUENCER;
+
+    /** Its own setting. A release that does not announce it is assumed to have the default. */
+    long failureTimeoutNanos = Long.MAX_VALUE;
+
     /** The end of its log, by its last report or a later ack. */
     LogPosition lastPosition = LogPosition.NONE;
     /** The highest ack of any of its incarnations. */
@@ -150,6 +154,9 @@ final class Peer {
         reportSentNanos = heartbeat.sentNanos();
         report = heartbeat.report();
         ordering = heartbeat.ordering();
+        Message.Extension extension = heartbeat.extension();
+        failureTimeoutNanos =
+                extension == null ? BroadcastSettings.DEFAULT.failureTimeoutNanos() : extension.failureTimeoutNanos();
         reportNanos = site.getNowNanos();
         lastPosition = report.lastPosition();
         if (report.hears(site.id)) {
@@ -169,7 +176,7 @@ final class Peer {
         lastPosition = position.isAfter(lastPosition) ? position : lastPosition;
     }
 
-    BroadcastStatus.PeerStatus getStatus() {
+    BroadcastStatus.PeerStatus getStatus(LogPosition localLastPosition) {
         return new BroadcastStatus.PeerStatus(
                 id,
                 isConnected,
@@ -179,7 +186,8 @@ final class Peer {
                 getStanding().isDiskStalled(),
                 report.firstSeqno(),
                 lastPosition.seqno(),
-                report.appliedSeqno());
+                report.appliedSeqno(),
+                lastPosition.isAfter(localLastPosition));
     }
 
     Echo createEcho() {

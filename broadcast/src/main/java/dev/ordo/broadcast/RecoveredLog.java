@@ -22,6 +22,10 @@ public final class RecoveredLog {
     @Nullable
     Set<Long> pastIncarnations;
 
+    boolean hasUncertainTail;
+    boolean lacksLastRun;
+    boolean knowsUnconfiguredSites;
+
     private final long baseView;
     private long lowestAddedSeqno;
     private boolean isSuperseded;
@@ -63,6 +67,23 @@ public final class RecoveredLog {
         pastIncarnations = Set.copyOf(incarnations);
     }
 
+    /** Reports that the log ends in an invalid record, which is either an interrupted write or a damaged, acked one. */
+    public void markTailUncertain() {
+        hasUncertainTail = true;
+    }
+
+    /** Reports evidence from outside the disk that the site has had a run which the disk does not record. */
+    public void markLastRunMissing() {
+        lacksLastRun = true;
+    }
+
+    /** Names the sites of the operator's settings. One that the log lacks may have been added after this disk's image. */
+    public void setSeedConfiguration(Configuration seedConfiguration) {
+        knowsUnconfiguredSites = (seedConfiguration.getSiteSet()
+                        & ~stableState.getConfiguration().getSiteSet())
+                != SiteSet.EMPTY;
+    }
+
     /** Reports the first seqno on disk, after the last {@link #add}. It has no effect on a log that will be reset. */
     public void setFirstSeqno(long seqno) {
         if (firstSeqno != 0 && !isSuperseded) {
@@ -85,6 +106,14 @@ public final class RecoveredLog {
     /** Returns whether the log on disk has to be reset, because none of its entries continues the base. */
     boolean needsReset() {
         return hasBase && (firstSeqno == 0 || isSuperseded);
+    }
+
+    public long getStableSeqno() {
+        return stableState.getSeqno();
+    }
+
+    public Configuration getStableConfiguration() {
+        return stableState.getConfiguration();
     }
 
     public long getLastView() {

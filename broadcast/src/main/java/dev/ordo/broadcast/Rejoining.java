@@ -16,21 +16,16 @@ final class Rejoining {
     /** How many failure timeouts a majority that could work without this site gets to do so. */
     private static final int ELECTION_TIMEOUTS = 4;
 
-    /** How many failure timeouts absent voters get after a total outage. Their logs may expose a rolled-back disk. */
-    private static final int ABSENT_VOTER_TIMEOUTS = 25;
-
     private final LocalSite site;
     private final Peers peers;
     private final ReplicatedLog log;
     private final DiskQueue disk;
     private final Election election;
+    private final AbsentVoterWait absentVoterWait;
     private final Vote recoveredVote;
     private final LogPosition recoveredPosition;
     private final long recoveredIncarnation;
     private final @Nullable Set<Long> pastIncarnations;
-
-    /** The longest time since its start that a peer has reported. */
-    private long longestPeerUptimeNanos;
 
     private boolean wasIncarnationStable;
     /** A stable seqno at or after this incarnation's entry, or 0. */
@@ -41,12 +36,7 @@ final class Rejoining {
     private long dispensableNanos;
 
     Rejoining(
-            LocalSite site,
-            Peers peers,
-            ReplicatedLog log,
-            DiskQueue disk,
-            Election election,
-            @Nullable Set<Long> pastIncarnations) {
+            LocalSite site, Peers peers, ReplicatedLog log, DiskQueue disk, Election election, RecoveredLog recovered) {
         this.site = site;
         this.peers = peers;
         this.log = log;
@@ -55,7 +45,8 @@ final class Rejoining {
         this.recoveredVote = election.getVote();
         this.recoveredPosition = log.getLastPosition();
         this.recoveredIncarnation = log.getLastState().getIncarnation(site.id);
-        this.pastIncarnations = pastIncarnations;
+        this.pastIncarnations = recovered.pastIncarnations;
+        this.absentVoterWait = new AbsentVoterWait(site, peers, log, recovered);
         this.dispensableNanos = site.getNowNanos();
     }
 
@@ -69,7 +60,7 @@ final class Rejoining {
      * @throws RollbackException if the site already votes, or if its memory was rolled back too
      */
     void handleHeartbeat(int peerId, Heartbeat heartbeat) {
-        longestPeerUptimeNanos = Math.max(longestPeerUptimeNanos, heartbeat.sentNanos());
+        absentVoterWait.handleHeartbeat(peerId, heartbeat);
         if (heartbeat.echo().incarnation() == site.incarnation
                 && heartbeat.echo().sentNanos() > site.getElapsedNanos()) {
             throw new RollbackException(
@@ -121,7 +112,7 @@ final class Rejoining {
         }
         if (rejoinSeqno != 0 && !awaitsState && disk.getDurableSeqno() >= rejoinSeqno && isRejoinConfirmed()) {
             election.startVotingAfterRejoin();
-        } else if (isIndispensable() && !election.getVote().isSuspect() && !awaitsAbsentVoters()) {
+        } else if (isIndispensable() && !election.getVote().isSuspect() && !absentVoterWait.isWaiting()) {
             election.resumeVoting();
         }
     }
@@ -159,19 +150,12 @@ final class Rejoining {
         wasIncarnationStable = isIncarnationStable();
     }
 
-    /** A new cluster does not wait. A peer that has run for long shows that the outage was partial, or the wait is over. */
-    private boolean awaitsAbsentVoters() {
-        long reportedSet =
-                peers.selectWithSelf(peer -> peer.isConnected && !peer.lastPosition.isAfter(log.getLastPosition()));
-        return election.getView() != 0
-                && (log.getVoterSet() & ~reportedSet) != SiteSet.EMPTY
-                && Math.max(site.getElapsedNanos(), longestPeerUptimeNanos)
-                        < ABSENT_VOTER_TIMEOUTS * site.failureTimeoutNanos;
-    }
-
     private boolean isIndispensable() {
         if (log.isMajority(SiteSet.of(site.id))) {
-            return true;
+            return peers.select(peer -> peer.isAlive()
+                            && peer.report.serves(site.id)
+                            && peer.getStanding().seesProgress())
+                    == SiteSet.EMPTY;
         }
         boolean seesProgress =
                 peers.select(peer -> peer.isAlive() && peer.getStanding().seesProgress()) != SiteSet.EMPTY;

@@ -14,10 +14,17 @@ import java.util.zip.CRC32C;
  * checksum. It tells a torn tail from corruption. Records start at {@link #FIRST_RECORD_OFFSET}: a length, a checksum
  * (32 bits each) and the bytes. A checksum covers the seqno and a random salt, so that what an earlier use left in the
  * file is never valid.
+ *
+ * <p>Each synced group of records is followed by the end mark, an empty record that the next group overwrites. A checksum
+ * after the sync mark says that the segment has end marks; those of releases up to 0.2.0 have none.
  */
 final class Segment {
     static final int SYNC_MARK_BYTES = Long.BYTES + Integer.BYTES;
-    static final int FIRST_RECORD_OFFSET = 4096;
+
+    /** The unit in which the page cache and the disk write. An interrupted write may damage all of it. */
+    static final int PAGE_BYTES = 4096;
+
+    static final int FIRST_RECORD_OFFSET = PAGE_BYTES;
     static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
     private static final int INDEX_INTERVAL_SHIFT = 16;
     private static final byte[] NO_BYTES = {};
@@ -68,6 +75,14 @@ final class Segment {
 
     ByteBuffer putRecordHeader(ByteBuffer buffer, long seqno, byte[] record) {
         return buffer.putInt(record.length).putInt(computeChecksum(seqno, record));
+    }
+
+    ByteBuffer encodeEndMark(long nextSeqno) {
+        return encodeRecord(nextSeqno, NO_BYTES);
+    }
+
+    ByteBuffer encodeEndMarkFlag() {
+        return encodeEndMark(-1);
     }
 
     ByteBuffer encodeSyncMark(long nextSeqno) {

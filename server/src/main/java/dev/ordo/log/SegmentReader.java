@@ -54,6 +54,21 @@ final class SegmentReader implements Closeable {
         return segment.decodeSyncMark(mark.flip());
     }
 
+    /** Returns whether the end mark follows the records that were read, which proves that no later group was synced. */
+    boolean isAtEndMark() throws IOException {
+        return containsBytes(segment.encodeEndMark(nextSeqno), offset);
+    }
+
+    boolean usesEndMarks() throws IOException {
+        return containsBytes(segment.encodeEndMarkFlag(), Segment.SYNC_MARK_BYTES);
+    }
+
+    private boolean containsBytes(ByteBuffer expected, long fileOffset) throws IOException {
+        ByteBuffer actual = ByteBuffer.allocate(expected.remaining());
+        channel.read(actual, fileOffset);
+        return actual.flip().equals(expected);
+    }
+
     /** Returns the next record, or null if no valid one follows. The reader is unusable after null. */
     byte @Nullable [] tryReadRecord() throws IOException {
         long availableBytes = fileBytes - offset - Segment.RECORD_HEADER_BYTES;

@@ -28,6 +28,8 @@ final class SegmentWriter implements Closeable {
     /** Makes the empty segment durable, so that the manifest may name it. */
     void initializeFile() throws IOException {
         writeSyncMark();
+        StateFile.writeFully(channel, segment.encodeEndMarkFlag(), Segment.SYNC_MARK_BYTES);
+        StateFile.writeFully(channel, segment.encodeEndMark(nextSeqno), endOffset);
         channel.force(false);
     }
 
@@ -53,7 +55,12 @@ final class SegmentWriter implements Closeable {
 
     /** Makes all records durable. The sync mark follows them, and reaches the disk with the next fsync. */
     void syncRecords() throws IOException {
+        if (buffer.remaining() < Segment.RECORD_HEADER_BYTES) {
+            writeBuffer();
+        }
+        buffer.put(segment.encodeEndMark(nextSeqno));
         writeBuffer();
+        bufferOffset = endOffset;
         channel.force(false);
         writeSyncMark();
     }

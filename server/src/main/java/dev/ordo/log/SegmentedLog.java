@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +35,7 @@ public final class SegmentedLog implements Closeable {
     private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
     private volatile Manifest manifest;
     private @Nullable String damage;
+    private boolean hasInvalidTail;
     private @Nullable SegmentWriter writer;
     private long nextSeqno;
 
@@ -92,11 +94,26 @@ public final class SegmentedLog implements Closeable {
                 FileChannel channel = FileChannel.open(segment.file, StandardOpenOption.WRITE)) {
             channel.force(false);
             boolean isLast = endSeqno == Long.MAX_VALUE;
-            long durableEndSeqno = isLast ? reader.readSyncMark() : endSeqno;
+            long durableEndSeqno;
+            CorruptionException headerDamage = null;
+            try {
+                durableEndSeqno = isLast ? reader.readSyncMark() : endSeqno;
+            } catch (CorruptionException exception) {
+                // Each sync rewrites the header, so a power loss can tear it. The end mark then shows that no record is
+                // lost.
+                headerDamage = exception;
+                durableEndSeqno = segment.firstSeqno;
+            }
             while (nextSeqno < endSeqno) {
                 long offset = reader.getOffset();
                 byte[] record = nextSeqno < durableEndSeqno ? reader.readRecord() : reader.tryReadRecord();
                 if (record == null) {
+                    if (!reader.isAtEndMark()) {
+                        if (headerDamage != null) {
+                            throw headerDamage;
+                        }
+                        hasInvalidTail = reader.usesEndMarks();
+                    }
                     channel.force(false);
                     // The recovered tail will be reported as durable, so damage to it must be detected from now on.
                     StateFile.writeFully(channel, segment.encodeSyncMark(nextSeqno), 0);
@@ -119,6 +136,11 @@ public final class SegmentedLog implements Closeable {
     /** Returns why the recovered log may lack records that were durable. */
     public Optional<String> getDamage() {
         return Optional.ofNullable(damage);
+    }
+
+    /** Returns whether an invalid record follows the recovered log. It is either a torn write or damage to the last synced group. */
+    public boolean hasInvalidTail() {
+        return hasInvalidTail;
     }
 
     /** Returns the bytes that {@link #createPortable} or {@link #reset} stored, or none if the manifest was lost. */
@@ -149,6 +171,18 @@ public final class SegmentedLog implements Closeable {
      * @throws IOException if a write fails. All records since the last {@link #sync} must then be appended again
      */
     public void append(long seqno, byte[] record) throws IOException {
+        appendRecord(seqno, record, false);
+    }
+
+    /**
+     * As {@link #append}, but extends the record with zeros to the end of its page; reads return them too. Use it for the last
+     * record before a {@link #sync}, so that no later write touches a page with durable records.
+     */
+    public void appendPadded(long seqno, byte[] record) throws IOException {
+        appendRecord(seqno, record, true);
+    }
+
+    private void appendRecord(long seqno, byte[] record, boolean isPadded) throws IOException {
         if (record.length == 0 || record.length > MAX_RECORD_BYTES || (seqno > nextSeqno && getFirstSeqno() != 0)) {
             throw new IllegalArgumentException(
                     "cannot append: seqno=%d, nextSeqno=%d, recordBytes=%d".formatted(seqno, nextSeqno, record.length));
@@ -161,7 +195,12 @@ public final class SegmentedLog implements Closeable {
                 List<Segment> retained = manifest.segments().subList(0, manifest.findSegmentIndex(seqno - 1) + 1);
                 startSegment(manifest.base(), retained, seqno);
             }
-            Objects.requireNonNull(writer).appendRecord(record);
+            SegmentWriter currentWriter = Objects.requireNonNull(writer);
+            long endOffset = currentWriter.getEndOffset() + Segment.RECORD_HEADER_BYTES + record.length;
+            currentWriter.appendRecord(
+                    isPadded
+                            ? Arrays.copyOf(record, record.length + Math.floorMod(-endOffset, Segment.PAGE_BYTES))
+                            : record);
             nextSeqno++;
         } catch (IOException exception) {
             close();

@@ -68,10 +68,11 @@ final class MembershipAdministration {
                 .map(Configuration.Site::id)
                 .toList();
         List<Integer> reachableIds =
-                voterIds.stream().filter(id -> isReachable(status, id)).toList();
+                voterIds.stream().filter(id -> canAck(status, id)).toList();
         if (reachableIds.size() * 2 <= voterIds.size()) {
-            throw createWrongState("removing site %d would leave no working majority: voters=%s, reachable=%s"
-                    .formatted(siteId, voterIds, reachableIds));
+            throw createWrongState(
+                    "removing site %d would leave no working majority: voters=%s, reachable and active=%s"
+                            .formatted(siteId, voterIds, reachableIds));
         }
         applyChange(
                 current.removeSite(siteId), result -> result.findSite(siteId).isEmpty());
@@ -100,9 +101,10 @@ final class MembershipAdministration {
                 continue;
             }
             survivorIds.add(peer.siteId());
-            if (peer.lastSeqno() > status.lastSeqno() && peer.participation() != Participation.STATE_TRANSFER) {
-                throw createWrongState("site %d has a longer log (seqno %d) than site %d (seqno %d); connect to it"
-                        .formatted(peer.siteId(), peer.lastSeqno(), status.siteId(), status.lastSeqno()));
+            if (peer.hasLaterLog() && peer.participation() != Participation.STATE_TRANSFER) {
+                throw createWrongState(
+                        "site %d has a longer log (seqno %d) than site %d (seqno %d), or one of a later view; connect to it"
+                                .formatted(peer.siteId(), peer.lastSeqno(), status.siteId(), status.lastSeqno()));
             }
         }
         List<Integer> lostIds = status.configuration().sites().stream()
@@ -137,8 +139,18 @@ final class MembershipAdministration {
         if (!status.hasMajority()) {
             throw createWrongState("site %d is cut off from a majority".formatted(status.siteId()));
         }
+        Configuration current = appliedConfiguration.get();
         host.proposeConfiguration(proposal);
-        if (!isAchieved.test(awaitVersion(proposal.version()))) {
+        Configuration result;
+        try {
+            result = awaitVersion(proposal.version());
+        } catch (SqlException | InterruptedException e) {
+            // A proposal of a stable version withdraws the pending one, which would otherwise be repeated without a
+            // limit.
+            host.proposeConfiguration(current);
+            throw e;
+        }
+        if (!isAchieved.test(result)) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "another change of the configuration came first; repeat the command");
@@ -191,6 +203,16 @@ final class MembershipAdministration {
     private static boolean isReachable(BroadcastStatus status, int siteId) {
         return siteId == status.siteId()
                 || status.peers().stream().anyMatch(peer -> peer.siteId() == siteId && peer.isConnected());
+    }
+
+    private static boolean canAck(BroadcastStatus status, int siteId) {
+        return siteId == status.siteId()
+                ? status.participation() == Participation.ACTIVE && !status.isDiskStalled()
+                : status.peers().stream()
+                        .anyMatch(peer -> peer.siteId() == siteId
+                                && peer.isConnected()
+                                && peer.participation() == Participation.ACTIVE
+                                && !peer.isDiskStalled());
     }
 
     private static void checkExists(Configuration configuration, int siteId) {

@@ -16,8 +16,9 @@ public final class OfflineSite {
     /** Ends the store's quarantine, so that the site starts on its own rows. */
     public static void keepStore(SiteConfiguration configuration) throws IOException {
         StoreDirectories directories = findStore(configuration);
-        try (DataDirectory _ = DataDirectory.open(configuration)) {
+        try (DataDirectory directory = DataDirectory.open(configuration)) {
             RocksStore.acceptForeignWrites(directories.getStore());
+            directories.discardLogOfLaterCheckpoint(directory.getLogDirectory());
             if (Files.exists(directories.getReceived())) {
                 StoreDirectories.moveDurably(directories.getReceived(), directories.getIncoming());
             }

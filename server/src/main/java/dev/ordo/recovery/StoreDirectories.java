@@ -2,8 +2,11 @@ package dev.ordo.recovery;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.DataDirectory;
+import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,17 +69,14 @@ public record StoreDirectories(Path dataDirectory) {
     public Path prepareStore() throws IOException {
         deleteRecursively(getCheckpoints());
         deleteRecursively(getPlaceholder());
+        deleteRecursively(dataDirectory.resolve(DataDirectory.FOUNDING_STORE_DIRECTORY_NAME));
         if (Files.exists(getDeletionMarker())) {
             deleteRecursively(getStore());
             deleteMarker(getDeletionMarker());
         }
         if (Files.exists(getReceived())) {
             if (isQuarantined() && Files.exists(getStore())) {
-                Path backupDirectory = getDiscarded()
-                        .resolve(Instant.now()
-                                .truncatedTo(ChronoUnit.MILLIS)
-                                .toString()
-                                .replace(':', '-'));
+                Path backupDirectory = getDiscarded().resolve(formatCurrentTime());
                 Backup.moveStoreInto(backupDirectory, getStore());
                 LOG.warn("The replaced rows are kept in directory={}; restore or delete them", backupDirectory);
             }
@@ -97,6 +97,30 @@ public record StoreDirectories(Path dataDirectory) {
     public void quarantineStore(String reason) throws IOException {
         Files.writeString(getQuarantineMarker(), reason);
         StateFile.syncPath(dataDirectory);
+    }
+
+    /** Moves the log of another history to {@link #getDiscarded}. The disk is suspect afterwards. */
+    public void discardLog(Path logDirectory) throws IOException {
+        PrivateFiles.createDirectories(getDiscarded());
+        moveDurably(logDirectory, getDiscarded().resolve(formatCurrentTime() + "-log"));
+        StateFile.syncPath(dataDirectory);
+    }
+
+    /** Discards the log if a state transfer has reset it to a checkpoint that the store does not reach. */
+    void discardLogOfLaterCheckpoint(Path logDirectory) throws IOException {
+        OrderState storedState = Recovery.readStoredOrderState(getStore());
+        byte[] encodedBase;
+        try (SegmentedLog log = SegmentedLog.open(logDirectory, 0)) {
+            encodedBase = log.getBase();
+        }
+        OrderState base = encodedBase.length == 0 ? storedState : OrderState.decode(encodedBase);
+        if (base.getSeqno() > storedState.getSeqno() || base.getView() > storedState.getView()) {
+            discardLog(logDirectory);
+        }
+    }
+
+    private static String formatCurrentTime() {
+        return Instant.now().truncatedTo(ChronoUnit.MILLIS).toString().replace(':', '-');
     }
 
     boolean isQuarantined() {

@@ -1,5 +1,7 @@
 package dev.ordo.recovery;
 
+import dev.ordo.log.CorruptionException;
+import dev.ordo.storage.StorageException;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,7 +46,12 @@ final class StoreRepair implements Verifier.Host, AutoCloseable {
         this.transport = transport;
         this.settings = settings;
         this.submitter = submitter;
-        this.lineageSiteId = Lineage.readOrigin(directories.getStore(), siteId);
+        try {
+            this.lineageSiteId =
+                    directories.isQuarantined() ? siteId : Lineage.readOrigin(directories.getStore(), siteId);
+        } catch (CorruptionException e) {
+            throw StorageException.createCorruption(directories.getStore(), String.valueOf(e.getMessage()));
+        }
     }
 
     /** Returns whether the store must not be copied. */

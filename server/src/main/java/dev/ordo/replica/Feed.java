@@ -112,7 +112,8 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
     private void sendEntries(FeedChannel channel, FeedMessage.Subscribe request) {
         Optional<SiteAddress> address = Optional.ofNullable(request.address());
         address.ifPresent(fanOut::addFollower);
-        long nextSeqno = request.firstSeqno();
+        // A replica that is ahead gets entries that it has, and recognizes a forked order by their views.
+        long nextSeqno = Math.min(request.firstSeqno(), log.getLastSeqno() + 1);
         long lastSendNanos = System.nanoTime();
         long lastConfirmationNanos = lastSendNanos;
         try (channel) {

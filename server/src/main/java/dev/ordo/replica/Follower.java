@@ -182,13 +182,14 @@ public final class Follower implements AutoCloseable {
         }
         List<Entry> newEntries = new ArrayList<>();
         for (Entry entry : entries) {
-            if (entry.seqno() <= lastSeqno) {
+            if (entry.seqno() <= lastSeqno && entry.view() <= lastView) {
                 continue;
             }
-            if (entry.getPreviousView() != lastView) {
+            if (entry.seqno() <= lastSeqno || entry.getPreviousView() != lastView) {
                 isClosed = true;
-                listener.handleForkedOrder("at seqno=%d this replica has view=%d, but the sites have view=%d"
-                        .formatted(lastSeqno, lastView, entry.getPreviousView()));
+                listener.handleForkedOrder(
+                        "at seqno=%d this replica has view=%d, but at seqno=%d the sites have view=%d after previousView=%d"
+                                .formatted(lastSeqno, lastView, entry.seqno(), entry.view(), entry.getPreviousView()));
                 return 0;
             }
             recordEntry(entry);
@@ -214,6 +215,8 @@ public final class Follower implements AutoCloseable {
             ReplicaHeader header = ReplicaHeader.findIn(payload.data());
             if (header != null && header.replicaId() == replicaId) {
                 link.confirmPayload(payload.data());
+            } else if (header != null) {
+                link.confirmForwardedPayload(payload.data());
             }
         }
     }

@@ -1,20 +1,29 @@
 package dev.ordo.replica;
 
 import dev.ordo.statemachine.ReplicaTable;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The connection on which a replica currently submits, and its payloads that the order does not hold yet. Thread-safe. */
 public final class UpstreamLink {
+    /** For how many failure timeouts a forwarded payload is kept. Its origin has given it up by then. */
+    private static final int FORWARDING_TIMEOUTS = 10;
+
     private final int preferredId;
     private final long failureTimeoutNanos;
 
     /** A new upstream gets them again. The state machine ignores the duplicates. */
     private final Deque<byte[]> pendingPayloads = new ArrayDeque<>();
+
+    /** The same for the replicas that follow this one, oldest first, each with the time of its arrival. */
+    private final SequencedMap<ByteBuffer, Long> forwardedPayloads = new LinkedHashMap<>();
 
     private volatile @Nullable FeedChannel channel;
     private volatile long lastHealthyNanos;
@@ -53,6 +62,7 @@ public final class UpstreamLink {
     }
 
     /** Makes candidate the upstream if it is still needed, and returns whether it was. */
+    @SuppressWarnings("ByteBufferBackingArray")
     synchronized boolean offerChannel(FeedChannel candidate) {
         if (!needsCandidate(candidate.getPeerId())) {
             return false;
@@ -64,6 +74,8 @@ public final class UpstreamLink {
             previous.close();
         }
         pendingPayloads.forEach(payload -> candidate.offer(new FeedMessage.Submit(payload)));
+        expireForwardedPayloads();
+        forwardedPayloads.keySet().forEach(payload -> sendPayload(payload.array()));
         return true;
     }
 
@@ -91,10 +103,30 @@ public final class UpstreamLink {
 
     synchronized void submitOwnPayload(byte[] payload) {
         pendingPayloads.add(payload);
-        forwardPayload(payload);
+        sendPayload(payload);
     }
 
-    void forwardPayload(byte[] payload) {
+    synchronized void forwardPayload(byte[] payload) {
+        expireForwardedPayloads();
+        forwardedPayloads.putIfAbsent(ByteBuffer.wrap(payload), System.nanoTime());
+        sendPayload(payload);
+    }
+
+    synchronized void confirmForwardedPayload(byte[] payload) {
+        if (!forwardedPayloads.isEmpty()) {
+            forwardedPayloads.remove(ByteBuffer.wrap(payload));
+        }
+    }
+
+    private void expireForwardedPayloads() {
+        while (!forwardedPayloads.isEmpty()
+                && System.nanoTime() - forwardedPayloads.firstEntry().getValue()
+                        > FORWARDING_TIMEOUTS * failureTimeoutNanos) {
+            forwardedPayloads.pollFirstEntry();
+        }
+    }
+
+    private void sendPayload(byte[] payload) {
         sendFrame(FeedCodec.encodeMessage(new FeedMessage.Submit(payload)));
     }
 

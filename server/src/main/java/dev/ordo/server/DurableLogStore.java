@@ -1,6 +1,7 @@
 package dev.ordo.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.archive.DroppedEntries;
 import dev.ordo.broadcast.Broadcast;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.LogStore;
@@ -52,6 +53,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final SegmentedLog log;
     private final Path voteFile;
     private final LogWatermark watermark;
+    private final DroppedEntries droppedEntries;
     private final long retentionBytes;
     private final DiskSpaceMonitor diskSpace;
     private final LongSupplier removableSeqno;
@@ -64,6 +66,9 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final BlockingQueue<List<Write>> queue = new LinkedBlockingQueue<>();
     /** The highest seqno whose read found damage, which trimming then removes regardless of the retention. */
     private final AtomicLong damagedSeqno = new AtomicLong();
+
+    /** The highest seqno whose read failed. Peers are told that the log starts after it, so that they copy a checkpoint. */
+    private final AtomicLong unreadableSeqno = new AtomicLong();
     /** The writes since the last {@link #flush}. Protocol thread only. */
     private List<Write> unqueuedWrites = new ArrayList<>();
 
@@ -82,6 +87,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             SegmentedLog log,
             Path voteFile,
             LogWatermark watermark,
+            DroppedEntries droppedEntries,
             long retentionBytes,
             DiskSpaceMonitor diskSpace,
             LongSupplier removableSeqno,
@@ -92,6 +98,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.log = log;
         this.voteFile = voteFile;
         this.watermark = watermark;
+        this.droppedEntries = droppedEntries;
         this.retentionBytes = retentionBytes;
         this.diskSpace = diskSpace;
         this.removableSeqno = removableSeqno;
@@ -145,6 +152,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                     .map(Entry::decode)
                     .toList();
         } catch (IOException exception) {
+            unreadableSeqno.accumulateAndGet(firstSeqno, Math::max);
             if (!(exception instanceof CorruptionException)
                     || damagedSeqno.getAndAccumulate(firstSeqno, Math::max) < firstSeqno) {
                 LOGGER.error("Cannot read the log from seqno={}: {}", firstSeqno, exception.toString());
@@ -219,7 +227,9 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                     yield id;
                 }
                 case Reset(long id, long firstSeqno, byte[] base) -> {
+                    droppedEntries.keepEntries(removableSeqno.getAsLong() + 1);
                     log.reset(firstSeqno, base);
+                    unreadableSeqno.set(0);
                     yield id;
                 }
             };
@@ -238,22 +248,25 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     /** Writes the leading appends that continue one another with one fsync, and returns the id of the last. */
     private long appendConsecutiveEntries(Deque<Write> writes) throws IOException {
         long lastId = 0;
-        Entry lastEntry = null;
+        List<Entry> group = new ArrayList<>();
         for (Write write : writes) {
             if (!(write instanceof Append(long id, List<Entry> entries))
-                    || (lastEntry != null
+                    || (!group.isEmpty()
                             && !entries.isEmpty()
-                            && entries.getFirst().seqno() <= lastEntry.seqno())) {
+                            && entries.getFirst().seqno() <= group.getLast().seqno())) {
                 break;
             }
-            for (Entry entry : entries) {
-                log.append(entry.seqno(), entry.encode());
-                lastEntry = entry;
-            }
+            group.addAll(entries);
             lastId = id;
         }
-        log.sync();
-        if (lastEntry != null) {
+        if (!group.isEmpty()) {
+            droppedEntries.keepEntries(group.getFirst().seqno());
+            Entry lastEntry = group.removeLast();
+            for (Entry entry : group) {
+                log.append(entry.seqno(), entry.encode());
+            }
+            log.appendPadded(lastEntry.seqno(), lastEntry.encode());
+            log.sync();
             watermark.recordDurable(lastEntry);
         }
         return lastId;
@@ -261,9 +274,9 @@ final class DurableLogStore implements LogStore, AutoCloseable {
 
     private void trimLog() throws IOException {
         boolean holdsDamage = damagedSeqno.get() >= log.getFirstSeqno();
-        if (log.trimPrefix(
-                removableSeqno.getAsLong(), holdsDamage || diskSpace.releasesLogSpace() ? 0 : retentionBytes)) {
-            long firstSeqno = log.getFirstSeqno();
+        if (log.trimPrefix(removableSeqno.getAsLong(), holdsDamage || diskSpace.releasesLogSpace() ? 0 : retentionBytes)
+                || unreadableSeqno.get() >= Math.max(1, log.getFirstSeqno())) {
+            long firstSeqno = Math.max(log.getFirstSeqno(), unreadableSeqno.get() + 1);
             broadcast.accept(core -> core.handleLogTrimmed(firstSeqno));
         }
     }

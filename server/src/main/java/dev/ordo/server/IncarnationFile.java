@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The latest incarnations that ran on a data directory, oldest first, as 64-bit numbers in a {@link StateFile}. */
 final class IncarnationFile {
-    private static final int MAX_INCARNATION_COUNT = 500;
+    static final int MAX_INCARNATION_COUNT = 500;
 
     private IncarnationFile() {}
 

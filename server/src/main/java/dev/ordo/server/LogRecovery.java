@@ -54,6 +54,13 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
         if (!incarnations.isEmpty() || vote.view() == 0) {
             recoveredLog.setPastIncarnations(incarnations);
         }
+        recoveredLog.setSeedConfiguration(seedConfiguration);
+        if (log.hasInvalidTail()) {
+            recoveredLog.markTailUncertain();
+            LOGGER.warn(
+                    "The log record at seqno={} is torn or damaged, so this site waits longer for absent voters, which may hold it",
+                    log.getNextSeqno());
+        }
         log.getDamage().ifPresent(suspicions::add);
         if (!suspicions.isEmpty()) {
             vote = vote.markSuspect();

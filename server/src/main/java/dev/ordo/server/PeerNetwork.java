@@ -98,7 +98,7 @@ final class PeerNetwork implements Network, AutoCloseable {
                 .scheduleWithFixedDelay(() -> announceAddress(address), 1, 1, TimeUnit.SECONDS);
     }
 
-    /** A peer that has missed this site's replacement needs the new address to copy a checkpoint from it. */
+    /** A peer that has missed this site's addition or replacement needs the new address to copy a checkpoint from it. */
     private void announceAddress(byte[] address) {
         if (currentMembers != null) {
             currentMembers.sites().stream()
@@ -133,6 +133,12 @@ final class PeerNetwork implements Network, AutoCloseable {
     public void updateConfiguration(Configuration members) {
         currentMembers = members;
         members.sites().forEach(member -> transport.putPeer(member.id(), listAddresses(member)));
+        // A site that was added while this one was absent may be the only donor.
+        announcedAddresses.forEach((peerId, address) -> {
+            if (members.findSite(peerId).isEmpty()) {
+                transport.putBulkPeer(peerId, listAddresses(new Configuration.Site(peerId, false, address.format())));
+            }
+        });
         transport.retainPeers(
                 members.sites().stream().map(Configuration.Site::id).collect(Collectors.toSet()));
     }

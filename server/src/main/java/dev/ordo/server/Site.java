@@ -3,9 +3,12 @@ package dev.ordo.server;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.archive.Archiver;
+import dev.ordo.archive.DroppedEntries;
 import dev.ordo.broadcast.Broadcast;
 import dev.ordo.broadcast.BroadcastSettings;
 import dev.ordo.broadcast.BroadcastStatus;
+import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.contention.HotRow;
@@ -93,8 +96,19 @@ final class Site implements Node, SiteMonitor.Source {
         }
         store = openStore(configuration, directory);
         closer.register(store::close);
+        OrderState appliedState = readAppliedState(store);
+
         LogRecovery logRecovery = LogRecovery.recoverLog(
-                log, directory, readAppliedState(store), ClusterInitializer.createMembership(configuration.getSites()));
+                log, directory, appliedState, ClusterInitializer.createMembership(configuration.getSites()));
+        if (appliedState != null) {
+            VoterCountFile.recordMembership(
+                    configuration, logRecovery.recoveredLog().getStableConfiguration());
+        }
+        LastRunFile lastRun =
+                new LastRunFile(configuration, IncarnationFile.readIncarnations(directory.getIncarnationFile()));
+        if (lastRun.isLastRunMissing()) {
+            logRecovery.recoveredLog().markLastRunMissing();
+        }
 
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(watermark::close);
@@ -108,6 +122,7 @@ final class Site implements Node, SiteMonitor.Source {
                 log,
                 directory.getVoteFile(),
                 watermark,
+                new DroppedEntries(directory.getPath(), configuration.getClusterId(), log, logRecovery.recoveredLog()),
                 retentionBytes,
                 diskSpace,
                 this::getRemovableSeqno,
@@ -179,6 +194,12 @@ final class Site implements Node, SiteMonitor.Source {
                     watermark.recordApplied(entries.getLast());
                     cluster.handlePublished(entries);
                     appliedLog.appendEntries(entries);
+                    for (Entry entry : entries) {
+                        lastRun.handleApplied(entry);
+                        if (entry.body() instanceof Configuration membership) {
+                            VoterCountFile.recordMembership(configuration, membership);
+                        }
+                    }
                 },
                 recovery::requireStateTransfer,
                 Math.max(4, configuration.getCpuCount()),
@@ -198,6 +219,7 @@ final class Site implements Node, SiteMonitor.Source {
                 System::nanoTime,
                 new SplittableRandom(new SecureRandom().nextLong()));
         IncarnationFile.addIncarnation(directory.getIncarnationFile(), broadcast.getIncarnation());
+        lastRun.recordStart(broadcast.getIncarnation());
         cluster.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {
@@ -231,7 +253,7 @@ final class Site implements Node, SiteMonitor.Source {
         return RocksStore.open(
                 new StoreDirectories(directory.getPath()).prepareStore(),
                 StoreOptions.createDefault(configuration.getBlockCacheBytes()),
-                configuration.getSites().size() == 1);
+                VoterCountFile.isOnlyCopy(configuration));
     }
 
     static @Nullable OrderState readAppliedState(RocksStore store) {

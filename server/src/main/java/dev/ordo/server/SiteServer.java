@@ -3,8 +3,11 @@ package dev.ordo.server;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.ForkException;
 import dev.ordo.broadcast.RollbackException;
+import dev.ordo.broadcast.Vote;
 import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.log.StateFile;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
@@ -15,11 +18,14 @@ import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.storage.StorageException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SiteServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteServer.class);
+    private static final int MAX_START_ATTEMPTS = 3;
     private static final long MIN_FREE_BYTES = 128 << 20;
     private static final Duration STORE_RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -44,6 +51,8 @@ public final class SiteServer implements AutoCloseable {
     private Closer siteCloser = Closer.create();
     private volatile @Nullable Node site;
     private volatile boolean isClosed;
+    private final AtomicInteger startCount = new AtomicInteger();
+    private boolean hasReadFailed;
 
     private SiteServer(SiteConfiguration configuration) throws IOException {
         this.configuration = configuration;
@@ -86,18 +95,23 @@ public final class SiteServer implements AutoCloseable {
         serverCloser.register(adminServer::close);
     }
 
+    /** Starts the site. It repeats the start after a damaged store's quarantine, and once after a read error. */
     private synchronized void startSite() throws IOException {
-        isRestartRequested.set(false);
-        siteCloser = Closer.create();
-        try {
-            site = createNode();
-        } catch (StorageException exception) {
-            if (!quarantineCorruptStore(exception)) {
-                throw exception;
-            }
-            stopSite();
+        for (int attempt = 1; site == null; attempt++) {
+            startCount.incrementAndGet();
+            isRestartRequested.set(false);
             siteCloser = Closer.create();
-            site = createNode();
+            try {
+                site = createNode();
+            } catch (RuntimeException exception) {
+                StorageException cause = findStoreFailure(exception);
+                if (cause == null
+                        || attempt == MAX_START_ATTEMPTS
+                        || !(quarantineCorruptStore(cause) || cause.isReadError())) {
+                    throw exception;
+                }
+                stopSite();
+            }
         }
         LOGGER.info(
                 "Site {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
@@ -126,16 +140,40 @@ public final class SiteServer implements AutoCloseable {
         }
     }
 
-    private synchronized void restartSite(String reason) {
-        if (isClosed) {
-            return;
-        }
+    /** Restarts the site, and repeats that for as long as an I/O error prevents it. */
+    private void restartSite(String reason) {
         LOGGER.info("Restarting the site: {}", reason);
+        while (!tryRestart()) {
+            awaitWritableDisk();
+        }
+    }
+
+    /** Returns false if the restart should be repeated. */
+    private synchronized boolean tryRestart() {
+        try {
+            if (!isClosed) {
+                stopSite();
+                startSite();
+            }
+        } catch (IOException | RuntimeException exception) {
+            StorageException cause = findStoreFailure(exception);
+            if (cause != null
+                    ? !cause.isCorruption()
+                    : exception instanceof IOException || exception instanceof UncheckedIOException) {
+                LOGGER.error("Cannot restart the site, and will try again: {}", exception.toString());
+                stopPartialSite();
+                return false;
+            }
+            failure.complete(exception);
+        }
+        return true;
+    }
+
+    private void stopPartialSite() {
         try {
             stopSite();
-            startSite();
         } catch (IOException | RuntimeException exception) {
-            failure.complete(exception);
+            LOGGER.warn("Cannot close the partly started site: {}", exception.toString());
         }
     }
 
@@ -144,57 +182,108 @@ public final class SiteServer implements AutoCloseable {
      * to its peers, and restarts once that can help. Anything else completes {@link #getFailure}.
      */
     public void handleFailure(Throwable cause) {
-        StorageException storeFailure = Throwables.getCausalChain(cause).stream()
+        StorageException storeFailure = findStoreFailure(cause);
+        Node current = site;
+        int failedStartCount = startCount.get();
+        if (cause instanceof RollbackException || cause instanceof ForkException) {
+            scheduleRestart(() -> recoverFromRollback(cause));
+        } else if (storeFailure == null) {
+            failure.complete(cause);
+        } else {
+            if (current != null) {
+                markStoreFailed(current, storeFailure);
+            }
+            scheduleRestart(() -> recoverFromStoreFailure(storeFailure, failedStartCount));
+        }
+    }
+
+    private static void markStoreFailed(Node node, StorageException cause) {
+        node.markStoreFailed(String.valueOf(Throwables.getRootCause(cause).getMessage()));
+    }
+
+    private static @Nullable StorageException findStoreFailure(Throwable cause) {
+        return Throwables.getCausalChain(cause).stream()
                 .filter(StorageException.class::isInstance)
                 .map(StorageException.class::cast)
                 .findFirst()
                 .orElse(null);
-        Node current = site;
-        if (cause instanceof RollbackException) {
-            scheduleRestart(() -> recoverFromRollback(cause));
-        } else if (storeFailure == null || (current == null && !isRestartRequested.get())) {
-            failure.complete(cause);
-        } else if (current != null) {
-            current.markStoreFailed(
-                    String.valueOf(Throwables.getRootCause(storeFailure).getMessage()));
-            scheduleRestart(() -> recoverFromStoreFailure(storeFailure));
-        }
     }
 
     private synchronized void recoverFromRollback(Throwable cause) {
         if (isClosed) {
             return;
         }
-        LOGGER.error("This site's disk or memory was rolled back: {}", cause.getMessage());
+        LOGGER.error(
+                "{}: {}",
+                cause instanceof ForkException
+                        ? "This site's history is not the cluster's, because a disk was rolled back"
+                        : "This site's disk or memory was rolled back",
+                cause.getMessage());
         try {
             stopSite();
-            LogRecovery.markSuspect(directory.getVoteFile());
+            if (cause instanceof ForkException) {
+                // In this order, so that a site that crashes in between recognizes the fork again.
+                StoreDirectories directories = new StoreDirectories(directory.getPath());
+                StateFile.write(directory.getVoteFile(), Vote.LOST.encode());
+                directories.discardLog(directory.getLogDirectory());
+                directories.quarantineStore(
+                        "acknowledged commits that only this site holds are lost: " + cause.getMessage());
+            } else {
+                LogRecovery.markSuspect(directory.getVoteFile());
+            }
             startSite();
         } catch (IOException | RuntimeException exception) {
             failure.complete(exception);
         }
     }
 
-    private void recoverFromStoreFailure(StorageException cause) {
+    /** Does nothing if the site has started again since {@code failedStartCount}, because its store may then be another. */
+    private void recoverFromStoreFailure(StorageException cause, int failedStartCount) {
         LOGGER.error(
-                "The store has failed. The site restarts once its disk has {} MB free", MIN_FREE_BYTES >> 20, cause);
-        try {
-            do {
-                Uninterruptibles.sleepUninterruptibly(STORE_RETRY_DELAY);
-            } while (!isClosed && Files.getFileStore(directory.getPath()).getUsableSpace() < MIN_FREE_BYTES);
-            if (cause.isCorruption() && !quarantineCorruptStore(cause)) {
-                failure.complete(cause);
+                "The store has failed. The site restarts once its disk is writable and has {} MB free",
+                MIN_FREE_BYTES >> 20,
+                cause);
+        awaitWritableDisk();
+        synchronized (this) {
+            if (isClosed || startCount.get() != failedStartCount) {
                 return;
             }
-            restartSite("the store has failed");
-        } catch (IOException exception) {
-            failure.complete(exception);
+            try {
+                if (!quarantineCorruptStore(cause) && cause.isCorruption()) {
+                    failure.complete(cause);
+                    return;
+                }
+            } catch (IOException exception) {
+                failure.complete(exception);
+                return;
+            }
+        }
+        restartSite("the store has failed");
+    }
+
+    private void awaitWritableDisk() {
+        do {
+            Uninterruptibles.sleepUninterruptibly(STORE_RETRY_DELAY);
+        } while (!isClosed && !isDiskWritable());
+    }
+
+    private boolean isDiskWritable() {
+        Path probeFile = directory.getPath().resolve("write-probe");
+        try {
+            StateFile.writePortable(probeFile, new byte[0]);
+            Files.delete(probeFile);
+            return Files.getFileStore(directory.getPath()).getUsableSpace() >= MIN_FREE_BYTES;
+        } catch (IOException _) {
+            return false;
         }
     }
 
     /** If {@code cause} is a damaged store, makes the next start copy the rows from another site, and returns true. */
     private boolean quarantineCorruptStore(StorageException cause) throws IOException {
-        if (!cause.isCorruption() || configuration.getSites().size() == 1) {
+        // A read error may be transient. One that follows a restart for the same reason is an unreadable sector.
+        boolean isUnreadable = cause.isReadError() && hasReadFailed;
+        hasReadFailed = cause.isReadError() && !isUnreadable;
+        if (!(cause.isCorruption() || isUnreadable) || VoterCountFile.isOnlyCopy(configuration)) {
             return false;
         }
         LOGGER.error("The store is damaged, and will be copied from another site: {}", cause.getMessage());

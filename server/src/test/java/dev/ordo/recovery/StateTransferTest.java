@@ -286,7 +286,7 @@ class StateTransferTest {
         @Override
         public BroadcastStatus getBroadcastStatus() {
             List<PeerStatus> peers = DONOR_IDS.stream()
-                    .map(id -> new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, 1, 2, 2))
+                    .map(id -> new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, 1, 2, 2, false))
                     .toList();
             return new BroadcastStatus(
                     siteId,

@@ -96,7 +96,7 @@ class RestoredDiskTest {
         }
     }
 
-    private static void copyFiles(Path source, Path target) throws IOException, InterruptedException {
+    static void copyFiles(Path source, Path target) throws IOException, InterruptedException {
         assertThat(new ProcessBuilder("cp", "-a", source + "/.", target.toString())
                         .start()
                         .waitFor())

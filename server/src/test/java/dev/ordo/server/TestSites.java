@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,21 +30,43 @@ public final class TestSites implements AutoCloseable {
             new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 40) * 300);
 
     private final List<SiteConfiguration> configurations;
+    private final Path directory;
+    private final Map<String, String> allSettings;
     private final Map<Integer, SiteServer> servers = new HashMap<>();
 
     /** Creates the files of the sites 1 to {@code siteCount}, and starts none. */
     public TestSites(Path directory, int siteCount, Map<String, String> settings) throws IOException {
-        Map<String, String> allSettings = new HashMap<>(Map.of(
+        this.directory = directory;
+        allSettings = new HashMap<>(Map.of(
                 "memory.budget", "512MB", "cpu.count", "2", "log.retention", "8MB", "engine.replay_oracle", "true"));
         allSettings.putAll(settings);
         List<ClusterInitializer.Site> sites = new ArrayList<>();
         for (int id = 1; id <= siteCount; id++) {
-            SiteAddress address =
-                    new SiteAddress(id, "site" + id, "127.0.0.1", findFreePort(), findFreePort(), findFreePort());
-            sites.add(new ClusterInitializer.Site(address, directory.resolve("site-" + id)));
+            sites.add(describeSite(id));
         }
-        configurations =
-                ClusterInitializer.initializeCluster(sites, directory.resolve("authority"), PASSWORD, allSettings);
+        configurations = new ArrayList<>(
+                ClusterInitializer.initializeCluster(sites, directory.resolve("authority"), PASSWORD, allSettings));
+    }
+
+    private ClusterInitializer.Site describeSite(int id) {
+        SiteAddress address =
+                new SiteAddress(id, "site" + id, "127.0.0.1", findFreePort(), findFreePort(), findFreePort());
+        return new ClusterInitializer.Site(address, directory.resolve("site-" + id));
+    }
+
+    /** Creates the files of a further site or replica, and adds it at site 1. It is not started. */
+    public void addSite(int id) throws IOException, SQLException {
+        ClusterInitializer.Site site = describeSite(id);
+        configurations.add(ClusterInitializer.initializeJoiningSite(
+                site, getConfiguration(1), directory.resolve("authority"), allSettings));
+        try (Connection connection = connect(1);
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    site.address().isReplica()
+                            ? "SELECT ordo_add_replica(%d)".formatted(id)
+                            : "SELECT ordo_add_site(%d, '%s')"
+                                    .formatted(id, site.address().format()));
+        }
     }
 
     public static int findFreePort() {
@@ -58,7 +81,10 @@ public final class TestSites implements AutoCloseable {
     }
 
     public SiteConfiguration getConfiguration(int siteId) {
-        return configurations.get(siteId - 1);
+        return configurations.stream()
+                .filter(configuration -> configuration.getSiteId() == siteId)
+                .findFirst()
+                .orElseThrow();
     }
 
     public SiteServer getServer(int siteId) {
@@ -71,9 +97,9 @@ public final class TestSites implements AutoCloseable {
 
     /** Starts the stopped sites, and waits until all are active. */
     public void startAll() throws IOException {
-        for (int id = 1; id <= configurations.size(); id++) {
-            if (!servers.containsKey(id)) {
-                startSite(id);
+        for (SiteConfiguration configuration : configurations) {
+            if (!servers.containsKey(configuration.getSiteId())) {
+                startSite(configuration.getSiteId());
             }
         }
         servers.keySet().forEach(id -> waitForState(id, SiteState.ACTIVE));

@@ -91,7 +91,7 @@ class ReconfigurationScenarioTest {
         proposer.execute(() -> proposer.broadcast.proposeConfiguration(configuration));
     }
 
-    private static void addSite(Scenario scenario, int siteId) {
+    static void addSite(Scenario scenario, int siteId) {
         propose(scenario, 1, getConfiguration(scenario).putSite(siteId, "site-" + siteId));
         scenario.cluster.start(siteId);
         scenario.waitUntil("the site votes", () -> getVoterIds(scenario).contains(siteId));

@@ -12,6 +12,7 @@ import java.util.List;
 final class SimulatedDisk {
     Vote vote = Vote.LOST;
     final List<Long> incarnations = new ArrayList<>();
+    boolean hasInvalidTail;
 
     /** The flushed applied state, or null. */
     Application.Checkpoint checkpoint;
@@ -62,6 +63,9 @@ final class SimulatedDisk {
                 : RecoveredLog.createWithoutState(logBase);
         entries.forEach(log::add);
         log.setPastIncarnations(incarnations);
+        if (hasInvalidTail) {
+            log.markTailUncertain();
+        }
         return log;
     }
 

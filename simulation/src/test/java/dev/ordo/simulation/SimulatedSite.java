@@ -1,5 +1,7 @@
 package dev.ordo.simulation;
 
+import dev.ordo.broadcast.BroadcastSettings;
+
 /** A machine: its disk, its faults, and the process that runs on it, if any. */
 final class SimulatedSite {
     final int id;
@@ -13,6 +15,15 @@ final class SimulatedSite {
     long applyStalledUntilNanos;
     /** The speed of its monotonic clock. */
     double clockRate = 1;
+
+    /** The sum of the steps of that clock. */
+    long clockStepNanos;
+
+    /** Replaces the cluster's settings, unless it is null. */
+    BroadcastSettings settings;
+
+    /** Whether the disk holds another history than the cluster's, which the site has not discarded yet. */
+    boolean hasForkedDisk;
 
     SimulatedSite(int id, SimulatedDisk disk) {
         this.id = id;

@@ -8,6 +8,7 @@ import dev.ordo.broadcast.Channel;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.DeliveryListener;
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.ForkException;
 import dev.ordo.broadcast.LogStore;
 import dev.ordo.broadcast.Network;
 import dev.ordo.broadcast.OrderState;
@@ -52,7 +53,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
         this.stateTransfer = new StateTransfer(cluster, this);
         this.broadcast = new Broadcast(
                 site.id,
-                cluster.options.settings(),
+                site.settings == null ? cluster.options.settings() : site.settings,
                 Vote.decode(site.disk.vote.encode()),
                 site.disk.recover(cluster.getSeedConfiguration()),
                 this,
@@ -97,7 +98,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     }
 
     long getClockNanos() {
-        return clockOffsetNanos + (long) (loop.getNowNanos() * clockRate);
+        return clockOffsetNanos + site.clockStepNanos + (long) (loop.getNowNanos() * clockRate);
     }
 
     /** Runs the action in this process after the delay, or after a pause, unless the process has died. */
@@ -235,7 +236,17 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
             pausedActions.removeFirst();
         }
         if (isAlive()) {
-            scheduleWakeUp((long) Math.ceil(broadcast.flush() / clockRate) + 1);
+            try {
+                scheduleWakeUp((long) Math.ceil(broadcast.flush() / clockRate) + 1);
+            } catch (ForkException exception) {
+                if (!site.hasForkedDisk) {
+                    throw new AssertionError("NoFalseFork: siteId=" + site.id, exception);
+                }
+                cluster.kill(site.id);
+                site.disk = new SimulatedDisk();
+                site.hasForkedDisk = false;
+                cluster.start(site.id);
+            }
         }
     }
 

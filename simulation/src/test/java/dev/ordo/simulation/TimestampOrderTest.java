@@ -101,7 +101,7 @@ class TimestampOrderTest {
         assertThat(mergedEntryCount.sum()).isPositive();
     }
 
-    private static Scenario startScenario() {
+    static Scenario startScenario() {
         BroadcastSettings settings = BroadcastSettings.DEFAULT.withOrdering(Ordering.TIMESTAMP);
         Scenario scenario = Scenario.start(1, ClusterOptions.createDefault(9).withSettings(settings));
         awaitPhase(scenario, 1);

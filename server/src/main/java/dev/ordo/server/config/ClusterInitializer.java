@@ -9,6 +9,7 @@ import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +92,11 @@ public final class ClusterInitializer {
                     writeSite(sites.get(index), contents.get(index), authority, monitorPassword);
             try (DataDirectory directory = DataDirectory.open(configuration)) {
                 Path storeDirectory = directory.getPath().resolve(DataDirectory.STORE_DIRECTORY_NAME);
-                directory.createFoundingLog(founder.createStore(storeDirectory, createMembership(addresses)));
+                // Until it is complete, a restored store holds the order state of the backup's cluster.
+                Path temporaryDirectory = directory.getPath().resolve(DataDirectory.FOUNDING_STORE_DIRECTORY_NAME);
+                OrderState foundingState = founder.createStore(temporaryDirectory, createMembership(addresses));
+                Files.move(temporaryDirectory, storeDirectory, StandardCopyOption.ATOMIC_MOVE);
+                directory.createFoundingLog(foundingState);
             }
             configurations.add(configuration);
         }

@@ -23,6 +23,7 @@ import java.util.Set;
 /** Exclusive access to a site's data directory: {@code identity}, {@code vote}, {@code log/} and the store. */
 public final class DataDirectory implements Closeable {
     public static final String STORE_DIRECTORY_NAME = "store";
+    public static final String FOUNDING_STORE_DIRECTORY_NAME = "founding-store";
     private static final String LOCK_FILE_NAME = "lock";
 
     private final Path path;

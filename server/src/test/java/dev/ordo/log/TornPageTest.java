@@ -1,0 +1,77 @@
+package dev.ordo.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A power loss or damage around the sync of the third of three records. */
+class TornPageTest {
+    private static final int SEGMENT_BYTES = 1 << 20;
+
+    @TempDir
+    Path directory;
+
+    private byte[] contentAfterSecondSync;
+    private byte[] contentAfterThirdSync;
+
+    @BeforeEach
+    void writeRecords() throws IOException {
+        SegmentedLog.createPortable(directory, new byte[] {1});
+        try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            for (int seqno = 1; seqno <= 3; seqno++) {
+                log.appendPadded(seqno, new byte[] {(byte) seqno});
+                log.sync();
+                contentAfterSecondSync = contentAfterThirdSync;
+                contentAfterThirdSync =
+                        Arrays.copyOf(Files.readAllBytes(directory.resolve("segment-1")), SEGMENT_BYTES);
+            }
+        }
+    }
+
+    @Test
+    void keepsSyncedRecordsWhenNextWriteIsTorn() throws IOException {
+        byte[] content = contentAfterSecondSync.clone();
+        for (int offset = Segment.FIRST_RECORD_OFFSET; offset < SEGMENT_BYTES; offset += Segment.PAGE_BYTES) {
+            int endOffset = offset + Segment.PAGE_BYTES;
+            if (!Arrays.equals(content, offset, endOffset, contentAfterThirdSync, offset, endOffset)) {
+                Arrays.fill(content, offset, endOffset, (byte) -1);
+            }
+        }
+        assertRecovery(content, List.of(1, 2), true);
+    }
+
+    @Test
+    void keepsRecordsWhenHeaderIsTorn() throws IOException {
+        Arrays.fill(contentAfterThirdSync, 0, Segment.PAGE_BYTES, (byte) -1);
+        assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
+    }
+
+    @Test
+    void tellsDamageBeyondSyncMarkFromEndOfLog() throws IOException {
+        assertRecovery(contentAfterSecondSync, List.of(1, 2), false);
+        System.arraycopy(contentAfterSecondSync, 0, contentAfterThirdSync, 0, Segment.SYNC_MARK_BYTES);
+        assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
+        Arrays.fill(contentAfterThirdSync, 3 * Segment.PAGE_BYTES, 4 * Segment.PAGE_BYTES, (byte) 0);
+        assertRecovery(contentAfterThirdSync, List.of(1, 2), true);
+    }
+
+    private void assertRecovery(byte[] content, List<Integer> expectedSeqnos, boolean expectsInvalidTail)
+            throws IOException {
+        Files.write(directory.resolve("segment-1"), content);
+        try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            List<Integer> seqnos = new ArrayList<>();
+            log.recoverRecords(1, record -> seqnos.add((int) record[0]));
+            assertThat(seqnos).isEqualTo(expectedSeqnos);
+            assertThat(log.getDamage()).isEmpty();
+            assertThat(log.hasInvalidTail()).isEqualTo(expectsInvalidTail);
+        }
+    }
+}
