@@ -43,8 +43,8 @@ public interface DdlSupport {
         /** Returns the columns, functions, sequences and types that the expression refers to. */
         List<View.Dependency> getDependencies();
 
-        /** Returns the type of each date or time literal, by its source offset. */
-        Map<Integer, SqlType> getDateTimeLiterals();
+        /** Returns the types of each date or time literal, by its source offset. */
+        Map<Integer, List<SqlType>> getDateTimeLiterals();
 
         /** Evaluates the expression. */
         @Nullable
@@ -56,14 +56,14 @@ public interface DdlSupport {
      *
      * @param relationOids the relation that each name in a FROM clause resolved to, by its source offset
      * @param starExpansions the quoted column list that each star stands for, by its source offset
-     * @param dateTimeLiterals the type of each date or time literal, by its source offset
+     * @param dateTimeLiterals the types of each date or time literal, by its source offset
      */
     record QueryDescription(
             List<ResultColumn> columns,
             List<View.Dependency> dependencies,
             Map<Integer, Integer> relationOids,
             Map<Integer, String> starExpansions,
-            Map<Integer, SqlType> dateTimeLiterals) {}
+            Map<Integer, List<SqlType>> dateTimeLiterals) {}
 
     /** Binds expression, with an assignment cast to targetType unless that is null. */
     RowExpression bindExpression(

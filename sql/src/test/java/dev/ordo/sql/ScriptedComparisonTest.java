@@ -35,7 +35,9 @@ class ScriptedComparisonTest {
                 "regular_expressions",
                 "triggers",
                 "deferrable_keys",
-                "stored_definitions"
+                "stored_definitions",
+                "volatile_evaluation",
+                "names_and_records"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {
         String script =

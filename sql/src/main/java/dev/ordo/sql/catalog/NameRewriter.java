@@ -14,6 +14,7 @@ import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param nameMapper gives the name to write for an object
  */
 public record NameRewriter(Catalog catalog, List<String> searchPath, Function<SchemaObject, QualifiedName> nameMapper) {
+    private static final Set<String> SEQUENCE_FUNCTIONS = Set.of("nextval", "currval");
+
     /** Creates a rewriter from the names of {@code oldCatalog} to those of {@code catalog}. */
     public static NameRewriter createForRenames(Catalog oldCatalog, Catalog catalog) {
         return new NameRewriter(
@@ -99,15 +102,20 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
         }
     }
 
-    /** Rewrites {@code 'name'::regclass} and {@code nextval('name')}. */
+    /** Rewrites the literals that are cast to regclass, or passed to a sequence function. */
     private void rewriteRelationLiterals(TextEditor editor) {
         List<Token> tokens = editor.getTokens();
         for (int index = 0; index + 2 < tokens.size(); index++) {
             Token token = tokens.get(index);
-            boolean isCast =
-                    tokens.get(index + 1).is("::") && tokens.get(index + 2).is("regclass");
+            boolean isCast = (tokens.get(index + 1).is("::")
+                            || (tokens.get(index + 1).is("as")
+                                    && index >= 2
+                                    && tokens.get(index - 2).is("cast")))
+                    && tokens.get(index + 2).text().equals("regclass")
+                    && !tokens.get(index + 3).is("[");
             boolean isArgument = index >= 2
-                    && tokens.get(index - 2).is("nextval")
+                    && SEQUENCE_FUNCTIONS.contains(tokens.get(index - 2).text())
+                    && tokens.get(index - 1).is("(")
                     && tokens.get(index + 1).is(")");
             if (token.kind() == Token.Kind.STRING && (isCast || isArgument)) {
                 Relation relation = catalog.findRelation(Parser.parseQualifiedName(token.text()), searchPath);

@@ -215,17 +215,32 @@ final class DdlContext {
     }
 
     /** Replaces each of dateTimeLiterals by its value in this session, in a form that every session reads alike. */
-    void normalizeLiterals(TextEditor textEditor, Map<Integer, SqlType> dateTimeLiterals) {
+    void normalizeLiterals(TextEditor textEditor, Map<Integer, List<SqlType>> dateTimeLiterals) {
         for (Token token : textEditor.getTokens()) {
-            SqlType type = dateTimeLiterals.get(token.start());
-            if (type != null) {
-                Object value = TextFormat.parse(type, token.text(), execution);
+            List<SqlType> types = dateTimeLiterals.getOrDefault(token.start(), List.of());
+            // A literal before BETWEEN or IN can have several types, and needs a form that keeps its value in each.
+            for (SqlType type : types) {
                 boolean isInterval = type.scalarType().kind() == TypeKind.INTERVAL;
-                textEditor.replaceToken(
-                        token,
-                        Identifiers.quoteLiteral(
-                                TextFormat.format(type, value, isInterval ? ConstantContext.INSTANCE : execution)));
+                String text = TextFormat.format(
+                        type,
+                        TextFormat.parse(type, token.text(), execution),
+                        isInterval ? ConstantContext.INSTANCE : execution);
+                if (types.stream()
+                        .allMatch(other -> other.equals(type) || haveEqualValues(other, text, token.text()))) {
+                    textEditor.replaceToken(token, Identifiers.quoteLiteral(text));
+                    if (type.kind() == TypeKind.TIMESTAMPTZ) {
+                        break;
+                    }
+                }
             }
+        }
+    }
+
+    private boolean haveEqualValues(SqlType type, String text, String otherText) {
+        try {
+            return TextFormat.parse(type, text, execution).equals(TextFormat.parse(type, otherText, execution));
+        } catch (SqlException _) {
+            return false;
         }
     }
 

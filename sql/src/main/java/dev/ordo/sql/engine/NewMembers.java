@@ -156,7 +156,7 @@ public final class NewMembers {
 
     /** Writes the index entries of a stored row. Throws if it violates a constraint, or if a key is too long. */
     public void addRow(byte[] rowKey, byte[] rowValue) {
-        @Nullable Object[] row = writer.getLayout().decodeRow(rowKey, rowValue);
+        @Nullable Object[] row = writer.getLayout().decodeRow(rowKey, rowValue, execution);
         writer.completeRow(row, execution);
         foreignKeys.forEach(key -> key.validateRow(row, execution));
         indexes.forEach(index -> writer.backfillEntry(index, rowKey, rowValue, execution));

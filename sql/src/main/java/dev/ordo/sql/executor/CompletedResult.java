@@ -18,9 +18,9 @@ public final class CompletedResult implements StatementResult {
         this.rows = rows;
     }
 
-    /** Creates the result of a command that has no row count. */
+    /** Creates the result of a command without a result set. The tag of CREATE TABLE AS ends with its row count. */
     public CompletedResult(String tag) {
-        this(tag, 0, List.of());
+        this(tag, tag.startsWith("SELECT ") ? Long.parseLong(tag.substring("SELECT ".length())) : 0, List.of());
     }
 
     @Override

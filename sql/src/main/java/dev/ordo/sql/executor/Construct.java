@@ -373,6 +373,20 @@ public final class Construct extends Scalar {
         });
     }
 
+    /** Returns an expression that evaluates value and stores the result for {@link #createLoad}. */
+    public static Scalar createStore(Scalar value, int stateIndex) {
+        return create("STORE", value.getType(), List.of(value), (operands, frame) -> {
+            Object result = operands[0].evaluate(frame);
+            frame.setState(stateIndex, result);
+            return result;
+        });
+    }
+
+    /** Returns the result of value that {@link #createStore} has stored last. */
+    public static Scalar createLoad(Scalar value, int stateIndex) {
+        return create("LOAD", value.getType(), List.of(value), (operands, frame) -> frame.getState(stateIndex));
+    }
+
     private static Scalar create(String name, SqlType type, List<Scalar> operands, Evaluator evaluator) {
         return new Construct(Kind.OTHER, name, type, operands, evaluator);
     }

@@ -98,7 +98,7 @@ public final class DeferrableKey {
         Frame row = Frame.forRow(
                 execution,
                 tableLayout.decodeRow(
-                        rowKey, requireNonNull(execution.getTransaction().get(rowKey))));
+                        rowKey, requireNonNull(execution.getTransaction().get(rowKey)), execution));
         if (layout.findUniqueKey(row) != null) {
             throw layout.createDuplicateError(row);
         }

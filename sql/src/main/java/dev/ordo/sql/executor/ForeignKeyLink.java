@@ -1,5 +1,6 @@
 package dev.ordo.sql.executor;
 
+import com.google.common.base.Suppliers;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.catalog.Catalog;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +67,12 @@ public final class ForeignKeyLink {
 
     private final String childName;
     private final String childCondition;
+    private final Supplier<Boolean> actionCallsRoutines;
 
     public ForeignKeyLink(Catalog catalog, ForeignKey key, Table child, Table parent) {
         this.key = key;
         this.childLayout = new TableLayout(child);
+        this.actionCallsRoutines = Suppliers.memoize(() -> ActionRoutines.mayCallRoutine(catalog, child));
         this.child = child;
         this.parent = parent;
         this.parentIndex = parent.getIndex(key.referencedIndexOid());
@@ -163,7 +167,8 @@ public final class ForeignKeyLink {
         // The statement may have changed the child again. Reading it by key avoids a search in the usual case.
         byte[] stored = execution.getTransaction().get(childKey);
         if ((stored != null
-                        && Arrays.deepEquals(values, findReference(childLayout.decodeRow(childKey, stored), execution)))
+                        && Arrays.deepEquals(
+                                values, findReference(childLayout.decodeRow(childKey, stored, execution), execution)))
                 || hasChild(values, execution)) {
             throw createMissingParent(values, execution);
         }
@@ -178,7 +183,7 @@ public final class ForeignKeyLink {
             case RESTRICT -> hasChild(values, execution);
             case CASCADE -> {
                 if (newValues == null) {
-                    runStatement("DELETE FROM " + childName + childCondition, values, execution);
+                    runStatement("DELETE FROM " + childName + childCondition, values, true, execution);
                 } else {
                     @Nullable Object[] parameters = Arrays.copyOf(values, values.length * 2);
                     System.arraycopy(newValues, 0, parameters, values.length, values.length);
@@ -213,6 +218,7 @@ public final class ForeignKeyLink {
         runStatement(
                 "UPDATE " + childName + " SET " + equateColumns(", ", valueText) + childCondition,
                 parameters,
+                true,
                 execution);
     }
 
@@ -245,22 +251,26 @@ public final class ForeignKeyLink {
     }
 
     private boolean hasChild(@Nullable Object[] values, Execution execution) {
-        return runStatement("SELECT FROM " + childName + childCondition + " LIMIT 1", values, execution) > 0;
+        return runStatement("SELECT FROM " + childName + childCondition + " LIMIT 1", values, false, execution) > 0;
     }
 
     /** Runs text as the child's owner and returns its row count. Its events join those being processed. */
-    private long runStatement(String text, @Nullable Object[] parameters, Execution execution) {
+    private long runStatement(String text, @Nullable Object[] parameters, boolean isAction, Execution execution) {
         List<SqlType> types = IntStream.range(0, parameters.length)
                 .mapToObj(i -> parentTypes.get(i % parentTypes.size()))
                 .toList();
         String ownerName =
                 execution.getCatalog().getRole(child.header().ownerOid()).name();
+        // The names in a function's body resolve as in the statement that caused the action.
+        boolean needsSearchPath = !child.triggers().isEmpty()
+                || (isAction
+                        && actionCallsRoutines.get()
+                        && !execution.usesOldBehavior("a referential action that calls a function"));
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
             return execution.runAs(
                     ownerName,
-                    // The names in a trigger function resolve as in the statement that caused the action.
-                    child.triggers().isEmpty() ? List.of() : null,
+                    needsSearchPath ? null : List.of(),
                     true,
                     () -> execution.runNested(
                             ACTION_DEPTH,

@@ -205,7 +205,11 @@ public final class Modifications {
             byte[] key = arbiter.isClustered()
                     ? entryKey
                     : IndexLayout.decodeRowKey(layout.getPrefix(), entryKey, requireNonNull(transaction.get(entryKey)));
-            if (writtenKeys.contains(ByteBuffer.wrap(key))) {
+            if (writtenKeys.contains(ByteBuffer.wrap(key))
+                    || (frame.reader instanceof StatementSnapshot snapshot
+                            && snapshot.hasWritten(key)
+                            && !frame.execution.usesOldBehavior(
+                                    "ON CONFLICT on a row that its statement has written"))) {
                 throw new SqlException(
                                 SqlState.CARDINALITY_VIOLATION,
                                 "ON CONFLICT DO UPDATE command cannot affect row a second time")
@@ -213,7 +217,7 @@ public final class Modifications {
                                 "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
             }
             byte[] stored = requireNonNull(transaction.get(key));
-            @Nullable Object[] oldRow = layout.decodeRow(key, stored);
+            @Nullable Object[] oldRow = layout.decodeRow(key, stored, frame.execution);
             target.storeRow(frame, oldRow);
             System.arraycopy(proposed.slots, 0, frame.slots, action.firstExcludedSlot, target.columnCount);
             if (action.condition != null && !action.condition.isTrue(frame)) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,17 @@ public abstract class Scalar {
             replaced.add(substitute);
         }
         return withOperands(replaced);
+    }
+
+    /** Returns the expression with replacement for each occurrence of part whose parent nodes can be copied. */
+    public final Scalar replace(Scalar part, Scalar replacement) {
+        if (equals(part)) {
+            return replacement;
+        }
+        List<Scalar> replaced = Arrays.stream(operands)
+                .map(operand -> operand.replace(part, replacement))
+                .toList();
+        return replaced.equals(getOperands()) ? this : Objects.requireNonNullElse(withOperands(replaced), this);
     }
 
     /** Returns a copy of this node with newOperands, or null if it reads slots other than through operands. */

@@ -62,6 +62,11 @@ final class StatementSnapshot extends ForwardingTransaction {
         return true;
     }
 
+    /** Returns whether the statement, or a function or trigger that it has called, has written key. */
+    boolean hasWritten(byte[] key) {
+        return originals.containsKey(key);
+    }
+
     /** Reverses {@link #beginRowChange} for a row that a trigger has skipped. */
     void cancelRowChange(byte[] key) {
         changedRowKeys.remove(ByteBuffer.wrap(key));

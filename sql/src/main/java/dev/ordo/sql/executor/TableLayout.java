@@ -128,10 +128,15 @@ public final class TableLayout {
     }
 
     /** Returns all columns of a stored row. */
-    public @Nullable Object[] decodeRow(byte[] key, byte[] value) {
+    public @Nullable Object[] decodeRow(byte[] key, byte[] value, ValueContext context) {
         @Nullable Object[] row = new Object[table.columns().size()];
-        fullDecoder.decode(key, value, row);
+        fullDecoder.decode(key, value, row, context);
         return row;
+    }
+
+    /** As the other overload, for a reader that is never a replay. */
+    public @Nullable Object[] decodeRow(byte[] key, byte[] value) {
+        return decodeRow(key, value, ConstantContext.INSTANCE);
     }
 
     /** Creates a decoder that puts column i in element firstSlot + i, for those elements that isNeeded accepts. */
@@ -144,9 +149,22 @@ public final class TableLayout {
         return new Decoder(
                 createKeyDecoder(prefix.length, clusteredKeys, firstSlot, isNeeded),
                 valueColumns.isEmpty() ? null : new RowCodec(valueColumns),
+                createNumericKeyDecoder(firstSlot, isNeeded),
                 valueColumns.stream()
                         .map(RowCodec.Column::type)
                         .anyMatch(type -> type.scalarType().isSameAs(Types.JSONB)));
+    }
+
+    /** Creates the decoder of the needed clustered columns of type numeric without a precision, or returns null. */
+    private @Nullable KeyDecoder createNumericKeyDecoder(int firstSlot, IntPredicate isNeeded) {
+        int[] slots = new int[clusteredColumns.length];
+        for (int i = 0; i < slots.length; i++) {
+            int slot = firstSlot + clusteredColumns[i];
+            slots[i] = clusteredKeys.get(i).type().equals(Types.NUMERIC) && isNeeded.test(slot) ? slot : -1;
+        }
+        return Arrays.stream(slots).allMatch(slot -> slot < 0)
+                ? null
+                : new KeyDecoder(prefix.length, clusteredKeys.toArray(new Index.Key[0]), slots);
     }
 
     /** As {@link #createDecoder}, for the columns that keys hold exactly. They start at offset. */
@@ -180,12 +198,33 @@ public final class TableLayout {
         }
     }
 
-    /** Decodes some columns of a stored row. */
-    public record Decoder(KeyDecoder keyDecoder, @Nullable RowCodec valueCodec, boolean parsesJson) {
-        void decode(byte[] key, byte[] value, @Nullable Object[] target) {
+    /**
+     * Decodes some columns of a stored row.
+     *
+     * @param numericKeyDecoder reads the key columns that a value can lack: release 0.2.0 and earlier removed the precision of
+     *     a numeric key without a rewrite
+     */
+    public record Decoder(
+            KeyDecoder keyDecoder,
+            @Nullable RowCodec valueCodec,
+            @Nullable KeyDecoder numericKeyDecoder,
+            boolean parsesJson) {
+        void decode(byte[] key, byte[] value, @Nullable Object[] target, ValueContext context) {
             keyDecoder.decode(key, target);
             if (valueCodec != null) {
                 valueCodec.decode(value, target);
+            }
+            if (numericKeyDecoder == null) {
+                return;
+            }
+            for (int slot : numericKeyDecoder.slots) {
+                if (slot >= 0
+                        && target[slot] == null
+                        && !context.usesOldBehavior("a row whose numeric key was widened")) {
+                    @Nullable Object[] keyValues = new Object[target.length];
+                    numericKeyDecoder.decode(key, keyValues);
+                    target[slot] = keyValues[slot];
+                }
             }
         }
     }

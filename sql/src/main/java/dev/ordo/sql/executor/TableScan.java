@@ -186,7 +186,7 @@ public final class TableScan implements Operator {
         if (decoder.parsesJson()) {
             frame.execution.chargeCost(ValueCosts.estimateJsonRowCost(rowValue.length));
         }
-        decoder.decode(rowKey, rowValue, frame.slots);
+        decoder.decode(rowKey, rowValue, frame.slots, frame.execution);
     }
 
     @Override

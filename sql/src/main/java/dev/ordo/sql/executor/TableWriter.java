@@ -220,7 +220,7 @@ public final class TableWriter {
 
     /** Adds the entry of a stored row to index, unless a writer has already done so. */
     public void backfillEntry(IndexLayout index, byte[] rowKey, byte[] rowValue, Execution execution) {
-        Frame row = Frame.forRow(execution, layout.decodeRow(rowKey, rowValue));
+        Frame row = Frame.forRow(execution, layout.decodeRow(rowKey, rowValue, execution));
         IndexLayout.Entry entry = index.createEntry(row, rowKey);
         if (entry == null) {
             return;

@@ -25,6 +25,7 @@ import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +49,8 @@ final class Binder {
     final Coercions coercions = new Coercions(this);
     final SourcePlanner planner = new SourcePlanner(this);
     final QueryBinder queries = new QueryBinder(this);
+    final SubqueryIdentities subqueryIdentities = new SubqueryIdentities(this);
+    final VolatileSources volatileSources = new VolatileSources(this);
 
     /** The type of each parameter, unknown until a use determines it. */
     final List<SqlType> parameterTypes;
@@ -57,6 +60,12 @@ final class Binder {
 
     /** The slots that hold common tables, which do not vary between the rows of their query. */
     final BitSet commonTableSlots = new BitSet();
+
+    /** The slots of the common tables whose rows come from INSERT, UPDATE or DELETE. */
+    final BitSet modifyingTableSlots = new BitSet();
+
+    /** The columns that each column of a USING join takes its value from. */
+    final IdentityHashMap<NamedValue, List<NamedValue>> mergedColumnSources = new IdentityHashMap<>();
 
     /** The slots that hold the working tables of recursive queries. */
     final BitSet workingTableSlots = new BitSet();

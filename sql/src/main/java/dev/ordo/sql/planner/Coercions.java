@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +56,11 @@ final class Coercions {
     private final WorkBudget foldingBudget = new WorkBudget(MAX_FOLDING_WORK);
     private final IdentityHashMap<Scalar, SourcePosition> literalPositions = new IdentityHashMap<>();
 
-    /** The type of each date or time literal in the statement's text, by its source offset. */
-    final Map<Integer, SqlType> dateTimeLiterals = new TreeMap<>();
+    /** The types of each date or time literal in the statement's text, by its source offset. */
+    final Map<Integer, List<SqlType>> dateTimeLiterals = new TreeMap<>();
 
     private long discardedBytes;
+    private boolean allowsParameterCasts;
 
     Coercions(Binder binder) {
         this.binder = binder;
@@ -96,7 +98,9 @@ final class Coercions {
             if (position != null
                     && (isDateTime(target)
                             || mayDependOnStyles(target, (String) requireNonNull(constant.getValue())))) {
-                dateTimeLiterals.put(position.offset(), target.withoutModifier());
+                dateTimeLiterals
+                        .computeIfAbsent(position.offset(), _ -> new ArrayList<>())
+                        .add(target.withoutModifier());
             }
             Scalar folded = foldCast(constant, target, cast);
             if (position != null && folded instanceof Scalar.Constant literal) {
@@ -173,8 +177,36 @@ final class Coercions {
                 return parameter;
             }
             binder.parameterTypes.set(index, target.withoutModifier());
+        } else if (!allowsParameterCasts && !target.isUnknown() && target.kind() != TypeKind.PSEUDO) {
+            checkParameterType(index, target);
         }
         return coerce(new Scalar.Parameter(binder.parameterTypes.get(index), index), target, context);
+    }
+
+    /** Raises 42P08 if the parameter at index, whose type one use has determined, needs another type for a second use. */
+    void checkParameterType(int index, SqlType type) {
+        SqlType firstType = binder.parameterTypes.get(index);
+        if (!haveSameInput(firstType, type) && !binder.usesOldBehavior("a parameter of two types")) {
+            throw Binder.createError(
+                            SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $%d", index + 1)
+                    .withDetail(firstType.displayName() + " versus " + type.displayName());
+        }
+    }
+
+    /** Returns whether a text that is valid for both types has the same value in both. */
+    static boolean haveSameInput(SqlType left, SqlType right) {
+        return left.isSameAs(right)
+                || (left.category() == 'S' && right.category() == 'S')
+                || (left.kind() == TypeKind.INTEGER && right.kind() == TypeKind.INTEGER)
+                || (left.isArray() && right.isArray() && haveSameInput(left.elementType(), right.elementType()));
+    }
+
+    /** Runs action, in which a parameter keeps the type of its first use, as in PostgreSQL's BETWEEN. */
+    Scalar allowParameterCasts(Supplier<Scalar> action) {
+        allowsParameterCasts = true;
+        Scalar result = action.get();
+        allowsParameterCasts = false;
+        return result;
     }
 
     /** Returns the cast of constant, or null if it depends on the session or fails only if it is evaluated. */
@@ -256,7 +288,8 @@ final class Coercions {
                 allowedResultBytes,
                 binder.environment.isReplay()
                         ? cost -> binder.chargeSteps((int) (cost / PlanningLedger.STEP_COST))
-                        : null);
+                        : null,
+                binder::usesOldBehavior);
     }
 
     /** Accounts for value, which has been parsed from the literal text. */

@@ -130,6 +130,8 @@ final class CommonTableBinder {
                 projected.getValues().stream().map(Scalar.Slot.class::cast).toList());
         definitions.add(new CommonTables.Definition(name, plan.operator(), columnSlots, tableSlot, isModifying));
         binder.commonTableSlots.set(tableSlot);
+        binder.modifyingTableSlots.set(
+                tableSlot, isModifying || projected.source().dependencies.intersects(binder.modifyingTableSlots));
         tableSlots.set(tableSlot);
         dependencies.or(projected.source().dependencies);
         return _ -> scan(name, tableSlot, projected.columns(), plan.rowCount(), plan.isSingleRow());

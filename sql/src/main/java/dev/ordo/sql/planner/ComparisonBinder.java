@@ -94,11 +94,40 @@ final class ComparisonBinder {
         Scalar operand = expressions.bind(between.operand());
         Scalar low = expressions.bind(between.low());
         Scalar high = expressions.bind(between.high());
-        return coercions.share(
+        requireSeparateLiterals(between.operand(), List.of(low, high));
+        return coercions.allowParameterCasts(() -> coercions.share(
                 operand,
                 value -> between.symmetric()
                         ? Construct.createOr(List.of(createRange(value, low, high), createRange(value, high, low)))
-                        : createRange(value, low, high));
+                        : createRange(value, low, high)));
+    }
+
+    /** A literal in operand is parsed for each of comparedValues, so no parameter can stand for it if their types differ. */
+    private void requireSeparateLiterals(Expression operand, List<Scalar> comparedValues) {
+        List<SqlType> types = comparedValues.stream().map(Scalar::getType).toList();
+        if (hasLiteralOfSeveralTypes(operand, types)
+                && !binder.usesOldBehavior("a literal that is compared with several types")) {
+            binder.dependsOnLiterals = true;
+        }
+    }
+
+    private static boolean hasLiteralOfSeveralTypes(Expression operand, List<SqlType> types) {
+        return switch (operand) {
+            case Expression.Row row ->
+                IntStream.range(0, row.fields().size())
+                        .anyMatch(i -> hasLiteralOfSeveralTypes(
+                                row.fields().get(i),
+                                types.stream()
+                                        .filter(type -> i < type.fields().size())
+                                        .map(type -> type.fields().get(i).type())
+                                        .toList()));
+            case Expression.StringLiteral _, Expression.Parameter _ -> {
+                List<SqlType> known =
+                        types.stream().filter(type -> !type.isUnknown()).toList();
+                yield known.stream().anyMatch(type -> !Coercions.haveSameInput(known.getFirst(), type));
+            }
+            default -> false;
+        };
     }
 
     private Scalar createRange(Scalar value, Scalar low, Scalar high) {
@@ -110,6 +139,7 @@ final class ComparisonBinder {
         List<Scalar> values = expressions.bindAll(list.values());
         SqlType type = findListType(operand, values);
         if (type == null) {
+            requireSeparateLiterals(list.operand(), values);
             return coercions.share(
                     operand,
                     value -> Construct.createOr(values.stream()

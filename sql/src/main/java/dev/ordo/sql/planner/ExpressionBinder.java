@@ -15,7 +15,6 @@ import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
 import dev.ordo.sql.function.SubscriptAssignments;
-import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
@@ -24,7 +23,6 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -327,20 +325,9 @@ final class ExpressionBinder {
         columns.forEach(binder::readColumn);
         if (binder.isInStatementText()) {
             binder.starExpansions.put(
-                    star.position().offset(),
-                    columns.stream().map(this::qualifyColumn).collect(Collectors.joining(", ")));
+                    star.position().offset(), new StarExpansion(binder, scope).formatColumns(columns));
         }
         return columns;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private String qualifyColumn(NamedValue column) {
-        for (Scope.RangeVariable relation : scope.variables) {
-            if (!relation.name().isEmpty() && relation.columns().stream().anyMatch(candidate -> candidate == column)) {
-                return Identifiers.quote(relation.name()) + "." + Identifiers.quote(column.name());
-            }
-        }
-        return Identifiers.quote(column.name());
     }
 
     static List<NamedValue> expandRecord(Scalar record) {

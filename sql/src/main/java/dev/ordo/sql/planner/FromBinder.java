@@ -79,6 +79,7 @@ final class FromBinder {
     }
 
     private BoundFrom bindItem(FromItem item, Scope lateralScope) {
+        int volatileCount = binder.volatileCount;
         BoundFrom bound = binder.descend(1, () -> switch (item) {
             case FromItem.Relation relation -> bindRelation(relation);
             case FromItem.Subquery subquery ->
@@ -91,6 +92,9 @@ final class FromBinder {
             case FromItem.Join join -> bindJoin(join, lateralScope);
         });
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordFromItem(item, bound.columns));
+        if (binder.volatileCount != volatileCount) {
+            binder.volatileSources.registerItem(bound.source);
+        }
         return bound;
     }
 
@@ -226,6 +230,7 @@ final class FromBinder {
     }
 
     private BoundFrom bindFunction(FromItem.Function item, Scope lateralScope) {
+        int volatileCount = binder.volatileCount;
         Expression.FunctionCall call = item.call();
         String functionName = call.name().name();
         FromItem.Alias alias = item.alias();
@@ -293,14 +298,29 @@ final class FromBinder {
                     "ordinality", setCalls.isEmpty() ? new Scalar.Constant(Types.INT8, 1L) : ordinality));
         }
         BoundQuery query = new BoundQuery(results.source(), columns).project(binder);
+        boolean runsOnce = binder.volatileCount != volatileCount
+                && Source.subtract(query.source().dependencies, binder.commonTableSlots)
+                        .isEmpty()
+                && mayRunRepeatedly()
+                && !binder.usesOldBehavior("a volatile function in FROM of a subquery");
         return new BoundFrom(
-                query.source(),
+                runsOnce ? binder.volatileSources.materialize(query.source()) : query.source(),
                 new RangeVariable(
                         alias == null ? functionName : alias.name(),
                         null,
                         renameColumns(query.columns(), alias),
                         null,
                         isScalar));
+    }
+
+    /** Returns whether this FROM clause can run for each row of an outer query, or in each step of a recursion. */
+    private boolean mayRunRepeatedly() {
+        for (Scope scope = outerScope; scope != null; scope = scope.parent) {
+            if (!scope.variables.isEmpty()) {
+                return true;
+            }
+        }
+        return !binder.workingTableSlots.isEmpty();
     }
 
     /** Returns the user-defined function that computes value, or null. */
@@ -408,6 +428,11 @@ final class FromBinder {
                             : type == JoinType.RIGHT
                                     ? rightColumn.withValue(coerced.get(1))
                                     : leftColumn.withValue(coerced.get(0)));
+            binder.mergedColumnSources.put(
+                    mergedColumns.getLast(),
+                    type == JoinType.FULL
+                            ? List.of(leftColumn, rightColumn)
+                            : List.of(type == JoinType.RIGHT ? rightColumn : leftColumn));
         }
         columns.removeIf(column -> usingNames.contains(column.name()));
         Source source = switch (type) {

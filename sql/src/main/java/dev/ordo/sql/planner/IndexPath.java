@@ -414,12 +414,20 @@ final class IndexPath {
 
     private TableScan.Output createOutput(int prefixLength, boolean isPoint, boolean needsKey) {
         BitSet neededSlots = Source.intersect(binder.referencedSlots, source.outputs);
-        BitSet keyedSlots = Source.collectSlots(keyExpressions.stream()
-                .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
-                .toList());
+        BitSet keyedSlots = new BitSet();
+        BitSet castSlots = new BitSet();
+        for (int i = 0; i < keyExpressions.size(); i++) {
+            if (keyExpressions.get(i) instanceof Scalar.Slot slot && KeyCodec.isLossless(slot.getType())) {
+                // A cast that keeps the value is bound as its column's slot too, but only column keys are decoded.
+                (keys.get(i).columnId() != 0 ? keyedSlots : castSlots).set(slot.getIndex());
+            }
+        }
+        BitSet missingSlots = Source.subtract(neededSlots, keyedSlots);
         if (!isClustered
                 && !needsKey
-                && Source.subtract(neededSlots, keyedSlots).isEmpty()) {
+                && (missingSlots.isEmpty()
+                        || (Source.subtract(missingSlots, castSlots).isEmpty()
+                                && binder.usesOldBehavior("an index on a cast that keeps the value")))) {
             return new TableScan.Output(
                     null, layout.createKeyDecoder(prefixLength, keys, source.firstSlot, neededSlots::get), null, -1);
         }

@@ -18,6 +18,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.IndexLayout;
 import dev.ordo.sql.executor.Modifications;
 import dev.ordo.sql.executor.Operator;
@@ -27,6 +28,7 @@ import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -111,25 +113,13 @@ final class ModificationBinder {
                 : bindInsertSource(insert, insert.source(), columns);
         // A common table or a function may read the table too.
         boolean mayReadTarget = binder.tableScanCount != tableScanCount || tableScanCount > 1 || binder.callsRoutine;
-        List<Scalar> values = new ArrayList<>();
-        for (Column column : table.columns()) {
-            Scalar value = null;
-            for (int index = 0; index < input.columns().size() && !isOverridden(column, insert.overriding()); index++) {
-                if (columns.get(index).id() == column.id()) {
-                    List<Expression> subscripts = insert.columns().isEmpty()
-                            ? List.of()
-                            : insert.columns().get(index).subscripts();
-                    Scalar inputValue = input.columns().get(index).value();
-                    value = subscripts.isEmpty()
-                            ? inputValue
-                            : new ExpressionBinder(binder, outerScope, "INSERT")
-                                    .bindSubscriptAssignment(
-                                            value != null ? value : new Scalar.Constant(column.type(), null),
-                                            subscripts,
-                                            inputValue);
-                }
-            }
-            values.add(value != null ? value : TableCompiler.bindDefault(binder, table, column));
+        List<Scalar> values = bindRowValues(insert, columns, input);
+        if (insert.source() != null
+                && !(insert.source().body() instanceof Query.Values)
+                && !EvaluationOrder.isPreserved(input.getValues(), values)
+                && !binder.usesOldBehavior("INSERT ... SELECT with side effects in another order than the columns")) {
+            input = input.project(binder);
+            values = bindRowValues(insert, columns, input);
         }
         BoundQuery prepared = prepareInput(input.source(), values, new BitSet(), mayReadTarget);
         int readerCount = binder.getSnapshotReaderCount();
@@ -153,6 +143,31 @@ final class ModificationBinder {
                         triggers),
                 prepared,
                 returning);
+    }
+
+    /** Returns the value of each column of the table. input has those of columns. */
+    private List<Scalar> bindRowValues(DmlStatement.Insert insert, List<Column> columns, BoundQuery input) {
+        List<Scalar> values = new ArrayList<>();
+        for (Column column : table.columns()) {
+            Scalar value = null;
+            for (int index = 0; index < input.columns().size() && !isOverridden(column, insert.overriding()); index++) {
+                if (columns.get(index).id() == column.id()) {
+                    List<Expression> subscripts = insert.columns().isEmpty()
+                            ? List.of()
+                            : insert.columns().get(index).subscripts();
+                    Scalar inputValue = input.columns().get(index).value();
+                    value = subscripts.isEmpty()
+                            ? inputValue
+                            : new ExpressionBinder(binder, outerScope, "INSERT")
+                                    .bindSubscriptAssignment(
+                                            value != null ? value : new Scalar.Constant(column.type(), null),
+                                            subscripts,
+                                            inputValue);
+                }
+            }
+            values.add(value != null ? value : TableCompiler.bindDefault(binder, table, column));
+        }
+        return values;
     }
 
     private TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
@@ -216,8 +231,10 @@ final class ModificationBinder {
             checkValueCount(insert, values.rows().getFirst().size(), columns);
             List<List<Scalar>> boundRows = new ArrayList<>();
             for (List<Expression> row : values.rows()) {
+                AssignedParameters parameters = new AssignedParameters(binder);
                 boundRows.add(IntStream.range(0, row.size())
-                        .mapToObj(i -> bindValue(expressions, row.get(i), columns.get(i), insert.overriding()))
+                        .mapToObj(i ->
+                                bindValue(expressions, parameters, row.get(i), columns.get(i), insert.overriding()))
                         .toList());
             }
             return boundRows.size() > 1
@@ -248,14 +265,19 @@ final class ModificationBinder {
     }
 
     private Scalar bindValue(
-            ExpressionBinder expressions, Expression value, Column column, DmlStatement.Overriding overriding) {
+            ExpressionBinder expressions,
+            AssignedParameters parameters,
+            Expression value,
+            Column column,
+            DmlStatement.Overriding overriding) {
         if (value instanceof Expression.Default && isOverridden(column, overriding)) {
             binder.denyReplayBefore(3, "DEFAULT with OVERRIDING USER VALUE");
             return new Scalar.Constant(column.type(), null);
         }
         return value instanceof Expression.Default
                 ? TableCompiler.bindDefault(binder, table, column)
-                : assignValue(expressions.bind(value), column, overriding);
+                : parameters.bindValue(
+                        value, column.type(), () -> assignValue(expressions.bind(value), column, overriding));
     }
 
     private Scalar assignValue(Scalar value, Column column, DmlStatement.Overriding overriding) {
@@ -426,6 +448,7 @@ final class ModificationBinder {
         ExpressionBinder expressions = new ExpressionBinder(binder, scope, "UPDATE");
         Map<Integer, Scalar> values = new TreeMap<>();
         Set<Integer> partlyAssigned = new HashSet<>();
+        AssignedParameters parameters = new AssignedParameters(binder);
         for (DmlStatement.Assignment assignment : assignments) {
             if (!assignment.subscripts().isEmpty()) {
                 Column column = getColumn(table, assignment.columns().getFirst());
@@ -444,24 +467,47 @@ final class ModificationBinder {
                                 DmlStatement.Overriding.NONE));
                 continue;
             }
-            List<NamedValue> fields = assignment.columns().size() > 1
-                            && assignment.value() instanceof Expression.ScalarSubquery subquery
-                    ? ExpressionBinder.expandRecord(new SubqueryBinder(expressions, subquery.query()).createRow())
-                    : null;
-            if (fields != null && fields.size() != assignment.columns().size()) {
-                throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
-            }
+            List<NamedValue> fields =
+                    assignment.columns().size() > 1 && assignment.value() instanceof Expression.ScalarSubquery subquery
+                            ? expandAssignedRow(
+                                    new SubqueryBinder(expressions, subquery.query()).createRow(), assignment.columns())
+                            : null;
+
             for (int i = 0; i < assignment.columns().size(); i++) {
                 Column column = getColumn(table, assignment.columns().get(i));
                 Scalar value = fields != null
                         ? assignValue(fields.get(i).value(), column, DmlStatement.Overriding.NONE)
-                        : bindValue(expressions, assignment.value(), column, DmlStatement.Overriding.NONE);
+                        : bindValue(expressions, parameters, assignment.value(), column, DmlStatement.Overriding.NONE);
                 if (values.put(table.getColumnIndex(column.id()), value) != null) {
                     throw createRepeatedAssignment(column);
                 }
             }
         }
         return values;
+    }
+
+    /** Returns the field of row, a subquery, for each of columnNames. The subquery runs once for all of them. */
+    private List<NamedValue> expandAssignedRow(Scalar row, List<String> columnNames) {
+        List<NamedValue> fields = ExpressionBinder.expandRecord(row);
+        if (fields.size() != columnNames.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+        }
+        if (!row.isVolatile() || binder.usesOldBehavior("a volatile subquery that is assigned to several columns")) {
+            return fields;
+        }
+        // Assignments are evaluated in the order of the table's columns.
+        List<Integer> columnIndexes = columnNames.stream()
+                .map(name -> table.getColumnIndex(getColumn(table, name).id()))
+                .toList();
+        int firstIndex = columnIndexes.indexOf(Collections.min(columnIndexes));
+        int stateIndex = binder.allocateState();
+        List<NamedValue> sharedFields =
+                new ArrayList<>(ExpressionBinder.expandRecord(Construct.createLoad(row, stateIndex)));
+        sharedFields.set(
+                firstIndex,
+                ExpressionBinder.expandRecord(Construct.createStore(row, stateIndex))
+                        .get(firstIndex));
+        return sharedFields;
     }
 
     private static SqlException createRepeatedAssignment(Column column) {

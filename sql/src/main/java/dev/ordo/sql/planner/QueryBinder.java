@@ -149,7 +149,10 @@ final class QueryBinder {
                 operation.operator() == Query.SetOperator.INTERSECT,
                 operation.isAll());
         Plan plan = new Plan(
-                operation.isAll() ? operator : new Distinct(operator, columns, Source.getIndexes(slots)),
+                binder.planner.completeModifications(
+                        operation.isAll() ? operator : new Distinct(operator, columns, Source.getIndexes(slots)),
+                        leftSource,
+                        Source.getIndexes(slots)),
                 leftPlan.rowCount() + rightPlan.rowCount(),
                 leftPlan.cost() + rightPlan.cost(),
                 false,

@@ -142,11 +142,10 @@ final class ResultClauses {
 
     static Source removeDuplicates(Binder binder, Source source, List<Scalar> keys) {
         Plan plan = binder.planner.plan(source);
+        int[] slots = source.outputs.stream().toArray();
+        Operator distinct = new Distinct(plan.operator(), SourcePlanner.toArray(keys), slots);
         return new Source.Planned(
-                plan.withOperator(new Distinct(
-                        plan.operator(),
-                        SourcePlanner.toArray(keys),
-                        source.outputs.stream().toArray())),
+                plan.withOperator(binder.planner.completeModifications(distinct, source, slots)),
                 source,
                 keys,
                 new BitSet());

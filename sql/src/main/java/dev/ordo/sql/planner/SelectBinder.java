@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds one SELECT block with the ORDER BY, LIMIT and locking clauses of its query. */
 final class SelectBinder {
     private static final int MAX_COLUMN_COUNT = 1664;
+    private static final String VOLATILE_KEY = "a volatile key of GROUP BY, ORDER BY or DISTINCT ON";
 
     private final Binder binder;
     private final Query query;
@@ -79,9 +80,10 @@ final class SelectBinder {
         boolean isGrouped = !select.groupBy().isEmpty() || select.having() != null || !block.aggregates.isEmpty();
         BitSet claimedKeySlots = bindLocking(isGrouped || !distinctTargets.isEmpty() || !block.windows.isEmpty());
         if (isGrouped) {
-            group(having);
+            group(new ArrayList<>(having));
         }
         source = block.windows.computeWindows(source);
+        block.windows.getVolatileKeySlots().forEach(this::replaceInTargets);
         boolean expandsSetsLast = !select.distinctOn().isEmpty()
                 && !sortTargets.isEmpty()
                 && !block.readsSetCall(Source.concatenate(sortTargets, distinctTargets).stream()
@@ -148,12 +150,61 @@ final class SelectBinder {
         }
         Scalar value = block.bindAt(
                 SelectBlock.Position.OUTPUT, () -> createBinder(clauseName).bind(expression));
-        index = NamedValue.getValues(targets).indexOf(value);
+        index = findEqualTarget(value);
         if (index >= 0) {
             return index;
         }
         targets.add(new NamedValue("key", value));
         return targets.size() - 1;
+    }
+
+    /** Returns the index of the target that computes key, or -1. */
+    private int findEqualTarget(Scalar key) {
+        List<Scalar> values = NamedValue.getValues(targets);
+        // A shared plan has parameters for the literals of the select list, but not for those of key.
+        if (key.isVolatile()
+                && values.stream()
+                        .anyMatch(value ->
+                                value.isVolatile() && !value.getOperands().isEmpty())
+                && TableCompiler.hasLiteral(key)
+                && !binder.usesOldBehavior(VOLATILE_KEY)) {
+            binder.dependsOnLiterals = true;
+        }
+        return values.indexOf(key);
+    }
+
+    /** Makes the targets read slot in place of the volatile key that it holds. */
+    private void replaceInTargets(Scalar key, Scalar slot) {
+        targets.replaceAll(target -> target.withValue(target.value().replace(key, slot)));
+    }
+
+    /** Returns key, or its slot if it is volatile and occurs in having or in a target other than that at targetIndex. */
+    private Scalar shareGroupKey(Scalar key, int targetIndex, List<Scalar> having) {
+        List<Scalar> consumers = Source.concatenate(NamedValue.getValues(targets), having);
+        if (targetIndex >= 0) {
+            consumers.remove(targetIndex);
+        }
+        if (key.isVolatile()
+                && key.getSize() > 1
+                && consumers.stream().anyMatch(Scalar::isVolatile)
+                && !binder.usesOldBehavior(VOLATILE_KEY)) {
+            binder.dependsOnLiterals = true; // Equal literals would become different parameters.
+        }
+        if (!key.isVolatile()
+                || consumers.stream().noneMatch(consumer -> contains(consumer, key))
+                || binder.usesOldBehavior(VOLATILE_KEY)) {
+            return key;
+        }
+        Scalar.Slot slot = binder.createSlot(key.getType(), "key");
+        source = new Source.Projection(source, List.of(slot), List.of(key));
+        replaceInTargets(key, slot);
+        having.replaceAll(condition -> condition.replace(key, slot));
+        return slot;
+    }
+
+    private static boolean contains(Scalar expression, Scalar part) {
+        return expression.equals(part)
+                || expression.getOperands().stream().anyMatch(operand -> contains(operand, part));
     }
 
     private void checkDistinctOrder(List<Integer> sortTargets, List<Integer> distinctTargets) {
@@ -239,7 +290,7 @@ final class SelectBinder {
         List<Scalar> keys = new ArrayList<>();
         for (Expression expression : select.groupBy()) {
             (expression instanceof Expression.Row row ? row.fields() : List.of(expression))
-                    .forEach(key -> keys.add(bindGroupKey(key)));
+                    .forEach(key -> keys.add(bindGroupKey(key, having)));
         }
         if (!groupedSetSlots.isEmpty()) {
             source = SelectBlock.expandSets(
@@ -260,7 +311,7 @@ final class SelectBinder {
         source = new Source.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
     }
 
-    private Scalar bindGroupKey(Expression expression) {
+    private Scalar bindGroupKey(Expression expression, List<Scalar> having) {
         boolean isInputColumn = expression instanceof Expression.ColumnReference reference
                 && (reference.table() != null || Scope.findColumn(scope.columns, reference) != null);
         int index =
@@ -270,9 +321,10 @@ final class SelectBinder {
                     SelectBlock.Position.GROUP_KEY,
                     () -> createBinder("GROUP BY").bindTyped(expression));
             markGroupedSets(key);
-            index = NamedValue.getValues(targets).indexOf(key);
+            index = findEqualTarget(key);
             if (index < 0) {
-                return ExpressionBinder.createOrdering(key, false, false).expression();
+                return shareGroupKey(
+                        ExpressionBinder.createOrdering(key, false, false).expression(), -1, having);
             }
         }
         BitSet slots = targets.get(index).value().getSlots();
@@ -283,6 +335,9 @@ final class SelectBinder {
             throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
         }
         markGroupedSets(targets.get(index).value());
+        targets.set(
+                index,
+                targets.get(index).withValue(shareGroupKey(targets.get(index).value(), index, having)));
         prepareKey(index);
         return targets.get(index).value();
     }

@@ -40,6 +40,8 @@ final class SourcePlanner {
 
     private static final int MAX_SUBSTITUTION_GROWTH = 16;
 
+    private static final String REPEATED_VOLATILE_SOURCE = "a volatile item of FROM that is read repeatedly";
+
     private record PlanKey(Source source, Request request) {}
 
     private final Binder binder;
@@ -109,7 +111,10 @@ final class SourcePlanner {
         boolean isScan = isJoinInner
                 ? source instanceof Source.TableRows && local.isEmpty()
                 : !hasGrouping(source) && !(source instanceof Source.Planned);
-        if (keys.isEmpty() && isScan) {
+        // A correlated subquery computes its volatile columns anew for each outer row, but a join does not.
+        boolean mustRunOnce =
+                isJoinInner ? binder.volatileSources.isVolatile(source) : binder.volatileSources.isIndivisible(source);
+        if (keys.isEmpty() && isScan && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
             return direct;
         }
         Plan build = plan(source, Request.ALL_ROWS.withFilters(local));
@@ -122,13 +127,18 @@ final class SourcePlanner {
                 && !direct.isSingleRow()
                 && build.cost() < Plan.TABLE_ROW_COUNT
                 && binder.isRestartable(source, request.filters());
-        if (isIndexed && !isRegrouping && !isAdaptive) {
+        if (isIndexed
+                && !isRegrouping
+                && !isAdaptive
+                && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
             return direct;
         }
         BitSet outerSlots = Source.unite(source.dependencies, Source.collectSlots(Source.concatenate(local, keys)));
+        boolean isFirstUseDirect = !isJoinInner
+                && (!binder.volatileSources.isVolatile(source) || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE));
         HashLookup lookup = new HashLookup(
                 build.operator(),
-                isJoinInner ? null : direct.operator(),
+                isFirstUseDirect ? direct.operator() : null,
                 toArray(keys),
                 toArray(probes),
                 binder.getReferencedOutputs(source),
@@ -190,9 +200,11 @@ final class SourcePlanner {
                 remaining, filter -> !join.isFull && !filter.isVolatile() && !reads(filter, join.right.outputs));
         Request leftRequest = restrictOrder(join.isFull ? request.withoutOrder() : request, join.right.outputs)
                 .withFilters(pushed);
-        Plan plan = planLoop(NestedLoop.Kind.LEFT, join.left, leftRequest, join.right, join.conditions);
+        Source left = join.isFull ? prepareForTwoRuns(join.left) : join.left;
+        Source right = join.isFull ? prepareForTwoRuns(join.right) : join.right;
+        Plan plan = planLoop(NestedLoop.Kind.LEFT, left, leftRequest, right, join.conditions);
         if (join.isFull) {
-            Plan unmatched = planLoop(NestedLoop.Kind.ANTI, join.right, leftRequest, join.left, join.conditions);
+            Plan unmatched = planLoop(NestedLoop.Kind.ANTI, right, leftRequest, left, join.conditions);
             plan = new Plan(
                     new Operators.Append(List.of(plan.operator(), unmatched.operator())),
                     plan.rowCount(),
@@ -201,6 +213,12 @@ final class SourcePlanner {
                     false);
         }
         return plan.filter(remaining);
+    }
+
+    private Source prepareForTwoRuns(Source source) {
+        return binder.volatileSources.hasVolatileItem(source) && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)
+                ? binder.volatileSources.materialize(source)
+                : source;
     }
 
     private Plan planLoop(NestedLoop.Kind kind, Source outer, Request request, Source inner, List<Scalar> conditions) {
@@ -247,8 +265,12 @@ final class SourcePlanner {
         List<Scalar> remaining = new ArrayList<>();
         List<Scalar> pushed = new ArrayList<>();
         for (Scalar filter : request.filters()) {
-            Scalar substitute = isVolatile || filter.isVolatile() ? null : filter.substitute(values);
-            if (substitute != null && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH) {
+            Scalar substitute = filter.isVolatile() ? null : filter.substitute(values);
+            if (substitute != null
+                    && substitute.getSize() <= filter.getSize() + MAX_SUBSTITUTION_GROWTH
+                    && !substitute.isVolatile()
+                    && !(isVolatile
+                            && binder.usesOldBehavior("a condition on a subquery that has a volatile column"))) {
                 pushed.add(substitute);
             } else {
                 remaining.add(filter);
@@ -287,7 +309,12 @@ final class SourcePlanner {
         Plan right = plan(union.right, branchRequest);
         Operator rows = new Operators.Append(List.of(left.operator(), right.operator()));
         return new Plan(
-                        union.isAll ? rows : new Distinct(rows, toArray(union.slots), Source.getIndexes(union.slots)),
+                        union.isAll
+                                ? rows
+                                : completeModifications(
+                                        new Distinct(rows, toArray(union.slots), Source.getIndexes(union.slots)),
+                                        union,
+                                        Source.getIndexes(union.slots)),
                         left.rowCount() + right.rowCount(),
                         left.cost() + right.cost(),
                         false,
@@ -415,6 +442,17 @@ final class SourcePlanner {
         return Source.collectSlots(keys.stream()
                 .filter(key -> key instanceof Scalar.Slot && KeyCodec.isLossless(key.getType()))
                 .toList());
+    }
+
+    /**
+     * Returns distinctRows, which computes slots from source. If source reads a modifying WITH query, that completes before
+     * the first row is returned, so that the consumer sees all of its changes.
+     */
+    Operator completeModifications(Operator distinctRows, Source source, int[] slots) {
+        return source.dependencies.intersects(binder.modifyingTableSlots)
+                        && !binder.usesOldBehavior("DISTINCT over a modifying WITH query")
+                ? new Sort(distinctRows, List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0)
+                : distinctRows;
     }
 
     /** Drops the order of request if it reads any of unavailableSlots. */

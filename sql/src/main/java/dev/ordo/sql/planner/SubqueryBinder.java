@@ -20,12 +20,14 @@ import java.util.List;
 final class SubqueryBinder {
     private final Binder binder;
     private final Query syntax;
+    private final SubqueryIdentities.NameContext nameContext;
     private final BoundQuery query;
     private final boolean isVolatile;
 
     SubqueryBinder(ExpressionBinder expressions, Query syntax) {
         this.binder = expressions.binder;
         this.syntax = syntax;
+        this.nameContext = new SubqueryIdentities.NameContext(expressions.scope, binder.searchPath, binder.variables);
         int volatileCount = binder.volatileCount;
         this.query = binder.queries.bindQuery(syntax, expressions.scope).resolveUnknowns(binder);
         this.isVolatile = binder.volatileCount != volatileCount;
@@ -151,7 +153,7 @@ final class SubqueryBinder {
         Subquery subquery = new Subquery(
                 kind,
                 type,
-                identity,
+                binder.subqueryIdentities.getIdentity(identity, syntax, outerSlots, nameContext),
                 binder.planner.plan(source).operator(),
                 value,
                 outerSlots,

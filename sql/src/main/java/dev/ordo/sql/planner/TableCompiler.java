@@ -156,11 +156,11 @@ public final class TableCompiler {
     private record BoundExpression(
             Scalar value,
             List<View.Dependency> dependencies,
-            Map<Integer, SqlType> dateTimeLiterals,
+            Map<Integer, List<SqlType>> dateTimeLiterals,
             Execution execution)
             implements DdlSupport.RowExpression {
         @Override
-        public Map<Integer, SqlType> getDateTimeLiterals() {
+        public Map<Integer, List<SqlType>> getDateTimeLiterals() {
             return dateTimeLiterals;
         }
 
@@ -211,7 +211,7 @@ public final class TableCompiler {
         return binder.coercions.assign(value, column);
     }
 
-    private static boolean hasLiteral(Scalar expression) {
+    static boolean hasLiteral(Scalar expression) {
         return (expression instanceof Scalar.Constant && !expression.getType().isSameAs(Types.BOOL))
                 || expression.getOperands().stream().anyMatch(TableCompiler::hasLiteral);
     }

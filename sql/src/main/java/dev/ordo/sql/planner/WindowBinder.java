@@ -58,6 +58,7 @@ final class WindowBinder {
     private final Map<WindowKey, List<Window.WindowCall>> callsByWindow = new LinkedHashMap<>();
     private final Map<Expression.FunctionCall, Scalar> results = new HashMap<>();
     private final List<Scalar> inputExpressions = new ArrayList<>();
+    private final Map<Scalar, Scalar.Slot> volatileKeySlots = new LinkedHashMap<>();
 
     WindowBinder(Binder binder, SelectBlock block, List<Query.NamedWindow> windows) {
         this.binder = binder;
@@ -76,6 +77,11 @@ final class WindowBinder {
     /** Returns every expression that the windows evaluate on their input. */
     List<Scalar> getInputExpressions() {
         return inputExpressions;
+    }
+
+    /** Returns the slot that holds each volatile key of a window. */
+    Map<Scalar, Scalar.Slot> getVolatileKeySlots() {
+        return volatileKeySlots;
     }
 
     boolean isEmpty() {
@@ -118,7 +124,7 @@ final class WindowBinder {
         WindowSpecification window = resolveBase(requireNonNull(call.window()));
         WindowKey key = new WindowKey(
                 window.partitionBy().stream()
-                        .map(value -> expressions.bindSortKey(new SortKey(value, false, false)))
+                        .map(value -> bindKey(expressions, new SortKey(value, false, false)))
                         .toList(),
                 window.orderBy().stream()
                         .map(sortKey -> bindOrdering(expressions, sortKey, window))
@@ -147,9 +153,23 @@ final class WindowBinder {
         return result;
     }
 
+    /** Gives a volatile key a slot, since both the sort and the window evaluate their keys. */
+    private Ordering bindKey(ExpressionBinder expressions, SortKey sortKey) {
+        Ordering key = expressions.bindSortKey(sortKey);
+        if (!key.expression().isVolatile() || binder.usesOldBehavior("a volatile key of a window")) {
+            return key;
+        }
+        inputExpressions.add(key.expression());
+        binder.dependsOnLiterals = true;
+        return new Ordering(
+                volatileKeySlots.computeIfAbsent(key.expression(), value -> binder.createSlot(value.getType(), "key")),
+                key.isDescending(),
+                key.isNullsFirst());
+    }
+
     /** Orders dates as timestamps where an interval is added to them. */
     private Ordering bindOrdering(ExpressionBinder expressions, SortKey sortKey, WindowSpecification window) {
-        Ordering ordering = expressions.bindSortKey(sortKey);
+        Ordering ordering = bindKey(expressions, sortKey);
         WindowSpecification.Frame frame = window.frame();
         boolean hasRangeOffset = frame != null
                 && frame.mode() == FrameMode.RANGE
@@ -234,7 +254,10 @@ final class WindowBinder {
 
     /** Returns input with the results of all calls. */
     Source computeWindows(Source input) {
-        Source source = input;
+        Source source = volatileKeySlots.isEmpty()
+                ? input
+                : new Source.Projection(
+                        input, List.copyOf(volatileKeySlots.values()), List.copyOf(volatileKeySlots.keySet()));
         for (Map.Entry<WindowKey, List<Window.WindowCall>> entry : callsByWindow.entrySet()) {
             WindowKey key = entry.getKey();
             binder.reserveDepth(2);

@@ -33,6 +33,7 @@ final class Activation {
 
     final Execution execution;
     final SqlType resultType;
+    final RowVariables rowVariables;
 
     /** The value of each variable, which the routine's statements read as their parameters. */
     final @Nullable Object[] values;
@@ -67,6 +68,7 @@ final class Activation {
         this.execution = execution;
         this.types = compilation.types;
         this.values = new Object[types.size()];
+        this.rowVariables = new RowVariables(this, compilation);
         if (compilation.minClusterVersion > 0) {
             execution.denyReplayBefore(compilation.minClusterVersion, "the type of a variable");
         }
@@ -79,10 +81,12 @@ final class Activation {
         }
     }
 
-    void assign(Variable variable, TypedValue source) {
+    void assign(Variable variable, TypedValue assigned) {
+        TypedValue source = variable.isDynamic() ? assigned.resolveShape(execution) : assigned;
+        rowVariables.prepareAssignment(variable);
         Object value = variable.isDynamic() && source.type().kind() == TypeKind.RECORD
                 ? source.value()
-                : source.convert(variable.type(), execution);
+                : source.convert(variable.isDynamic() ? variable.type() : types.get(variable.index()), execution);
         if (value == null && variable.isNotNull()) {
             throw new SqlException(
                     SqlState.NULL_VALUE_NOT_ALLOWED,
@@ -91,10 +95,14 @@ final class Activation {
         if (variable.isDynamic()
                 && source.type().kind() == TypeKind.RECORD
                 && !source.type().equals(types.get(variable.index()))) {
-            types = new ArrayList<>(types);
-            types.set(variable.index(), source.type());
+            setType(variable, source.type());
         }
         setValue(variable, value);
+    }
+
+    void setType(Variable variable, SqlType type) {
+        types = new ArrayList<>(types);
+        types.set(variable.index(), type);
     }
 
     /** Stores a value of the variable's type, and charges its size to the statement. */

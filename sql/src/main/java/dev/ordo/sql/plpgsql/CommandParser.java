@@ -13,6 +13,7 @@ import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.parser.TokenStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -93,13 +94,25 @@ final class CommandParser {
 
     private Step parseResult(boolean hasExpression) {
         EmbeddedSql value = hasExpression ? fragments.parseExpression() : null;
+        boolean returnsSet = compilation.returnsSet();
         TriggerVariables trigger = compilation.triggerVariables;
         if (trigger != null && value != null) {
             return Step.of(activation ->
                     activation.addResult(trigger.convertResult(value.evaluate(activation), activation.execution)));
         }
         return Step.of(activation -> activation.addResult(
-                value == null ? activation.collectOutputs() : value.evaluateAs(activation.resultType, activation)));
+                value == null ? activation.collectOutputs() : evaluateResult(value, returnsSet, activation)));
+    }
+
+    private static @Nullable Object evaluateResult(EmbeddedSql value, boolean returnsSet, Activation activation) {
+        Object result = value.evaluate(activation).convertResult(activation.resultType, activation.execution);
+        int fieldCount = activation.resultType.fields().size();
+        return result == null
+                        && returnsSet
+                        && fieldCount > 0
+                        && !activation.execution.usesOldBehavior("RETURN NEXT of a null row")
+                ? Arrays.asList(new Object[fieldCount])
+                : result;
     }
 
     private Step parseReturnQuery() {
@@ -162,7 +175,8 @@ final class CommandParser {
                                 parsed.text(),
                                 values.stream().map(TypedValue::type).toList(),
                                 execution);
-                result = QueryRows.collect(plan, QueryRows.createRowType(plan), parameters, maxRowCount, execution);
+                result = QueryRows.collect(
+                        plan, QueryRows.createRowType(plan), parameters, maxRowCount, true, execution);
             }
             return result;
         };

@@ -3,15 +3,20 @@ package dev.ordo.sql.plpgsql;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The declarations of one routine. It changes only while the routine is parsed. */
@@ -29,6 +34,11 @@ final class Compilation {
 
     /** The declared type of each variable. Parameters come first, so that {@code $n} is variable n - 1. */
     final List<SqlType> types = new ArrayList<>();
+
+    /** The variables that have a row type, by their index. */
+    final Map<Integer, RowVariables.RowVariable> rowVariables = new TreeMap<>();
+
+    private final IdentityHashMap<SqlType, Relation> relationsByRowType = new IdentityHashMap<>();
 
     /** The most recently declared variable that is in scope. */
     @Nullable
@@ -68,10 +78,21 @@ final class Compilation {
         }
         Variable variable = new Variable(name, label, types.size(), type, isConstant, isNotNull, lastVariable);
         types.add(type);
+        Relation relation = relationsByRowType.get(type);
+        if (relation != null) {
+            rowVariables.put(variable.index(), new RowVariables.RowVariable(variable, relation));
+        }
         minClusterVersion = Math.max(minClusterVersion, Types.getMinClusterVersion(type));
         hasDynamicRecord |= variable.isDynamic();
         lastVariable = variable;
         return variable;
+    }
+
+    /** Returns the row type of relation. A variable that is declared with it follows changes of the columns. */
+    SqlType createRowType(Relation relation) {
+        SqlType type = RoutineBody.getRowType(relation);
+        relationsByRowType.put(type, relation);
+        return type;
     }
 
     /** Returns statement, bound to the variables that are now in scope. */

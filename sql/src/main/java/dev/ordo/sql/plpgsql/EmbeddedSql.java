@@ -45,7 +45,7 @@ final class EmbeddedSql {
     QueryRows run(Activation activation, long maxRowCount) {
         CachedPlan cached = getPlan(activation);
         return QueryRows.collect(
-                cached.version.plan(), cached.rowType, activation.values, maxRowCount, activation.execution);
+                cached.version.plan(), cached.rowType, activation.values, maxRowCount, false, activation.execution);
     }
 
     /** Evaluates an expression, which is a query of one column and at most one row. */
@@ -76,6 +76,7 @@ final class EmbeddedSql {
 
     private CachedPlan getPlan(Activation activation) {
         if (!activation.execution.isReplay()) {
+            activation.rowVariables.refreshTypes();
             return loadPlan(activation);
         }
         List<SqlType> variant = compilation.hasDynamicRecord ? activation.types : List.of();
@@ -91,9 +92,7 @@ final class EmbeddedSql {
     private CachedPlan loadPlan(Activation activation) {
         CachedPlan cached = cachedPlan;
         List<SqlType> types = activation.types;
-        if (cached == null
-                || !cached.version.isValidFor(activation.execution)
-                || (compilation.hasDynamicRecord && !cached.variableTypes.equals(types))) {
+        if (cached == null || !cached.version.isValidFor(activation.execution) || !cached.variableTypes.equals(types)) {
             StatementPlan plan =
                     compilation.planFactory.plan(statement, types, new VisibleVariables(types), activation.execution);
             cached = new CachedPlan(new PlanVersion(plan, activation.execution), types, QueryRows.createRowType(plan));

@@ -8,7 +8,6 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.function.SubscriptAssignments;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.Token;
@@ -126,7 +125,7 @@ final class FragmentParser {
             parts.add(tokens.expectLabel());
         } while (tokens.accept("."));
         if (tokens.accept("%", "rowtype")) {
-            return RoutineBody.getRowType(getRelation(parts));
+            return compilation.createRowType(getRelation(parts));
         }
         if (tokens.accept("%", "type")) {
             String name = parts.removeLast();
@@ -142,7 +141,7 @@ final class FragmentParser {
         TypeName typeName = new Parser(tokens).parseTypeName();
         Relation relation = compilation.catalog.findRowType(typeName, compilation.searchPath);
         return relation != null
-                ? RoutineBody.getRowType(relation)
+                ? compilation.createRowType(relation)
                 : compilation.catalog.getType(typeName, compilation.searchPath);
     }
 

@@ -31,23 +31,26 @@ record QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long 
                         .toList());
     }
 
-    /** Runs plan and keeps up to maxRowCount of its rows. */
+    /** Runs plan and keeps up to maxRowCount of its rows. It stops there unless readsAllRows. */
     static QueryRows collect(
             StatementPlan plan,
             @Nullable SqlType rowType,
             @Nullable Object[] parameters,
             long maxRowCount,
+            boolean readsAllRows,
             Execution execution) {
         return execution.runNested(1, () -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
             MemoryAccount memory = new MemoryAccount(execution);
             try (StatementResult result = plan.execute(parameters, execution)) {
-                while (rows.size() < maxRowCount) {
+                while (rows.size() < maxRowCount || readsAllRows) {
                     @Nullable Object[] row = result.nextRow();
                     if (row == null) {
                         break;
                     }
-                    rows.add(memory.addRow(row));
+                    if (rows.size() < maxRowCount) {
+                        rows.add(memory.addRow(row));
+                    }
                 }
                 return new QueryRows(rowType, rows, result.getRowCount());
             }
@@ -87,6 +90,6 @@ record QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long 
             throw new SqlException(
                     SqlState.DATATYPE_MISMATCH, "structure of query does not match function result type");
         }
-        return value.convert(resultType, execution);
+        return value.convertResult(resultType, execution);
     }
 }

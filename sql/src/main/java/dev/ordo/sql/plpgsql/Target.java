@@ -56,6 +56,7 @@ record Target(Variable variable, @Nullable String fieldName, List<EmbeddedSql> s
                             activation.execution));
             return;
         }
+        activation.rowVariables.refreshTypes();
         SqlType type = activation.types.get(variable.index());
         Object current = activation.values[variable.index()];
         List<@Nullable Object> members =

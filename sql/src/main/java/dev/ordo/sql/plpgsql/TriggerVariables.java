@@ -99,7 +99,8 @@ final class TriggerVariables {
 
     /** Returns the value of RETURN, which must be null or a record with the types of the table's columns. */
     @Nullable
-    Object convertResult(TypedValue result, Execution execution) {
+    Object convertResult(TypedValue returned, Execution execution) {
+        TypedValue result = returned.resolveShape(execution);
         if (result.value() == null || result.type().equals(rowType)) {
             return result.value();
         }

@@ -1,5 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
@@ -16,9 +18,40 @@ import org.jspecify.annotations.Nullable;
 
 /** A value whose type is known only at run time. */
 record TypedValue(SqlType type, @Nullable Object value) {
+    private static final String UNKNOWN_FIELDS = "a record whose fields are not declared";
+
+    /** Returns this value with the type of its fields, if it is the result of a function that returns record. */
+    TypedValue resolveShape(Execution execution) {
+        return type.equals(Types.RECORD)
+                        && value instanceof ShapedRecord record
+                        && !execution.usesOldBehavior(UNKNOWN_FIELDS)
+                ? new TypedValue(record.getType(), value)
+                : this;
+    }
+
+    /** As {@link #convert}, for a result of a function. A record must have as many fields as target. */
+    @Nullable
+    Object convertResult(SqlType target, Execution execution) {
+        if (value != null
+                && type.kind() == TypeKind.RECORD
+                && !target.fields().isEmpty()
+                && Values.asList(value).size() != target.fields().size()
+                && !execution.usesOldBehavior("a result with another number of fields")) {
+            throw new SqlException(
+                            SqlState.DATATYPE_MISMATCH, "returned record type does not match expected record type")
+                    .withDetail("Number of returned columns (%d) does not match expected column count (%d)."
+                            .formatted(
+                                    Values.asList(value).size(), target.fields().size()));
+        }
+        return convert(target, execution);
+    }
+
     /** Converts as an assignment in PL/pgSQL does: by an assignment cast or, if there is none, through text. */
     @Nullable
     Object convert(SqlType target, Execution execution) {
+        if (value != null && target.equals(Types.RECORD) && !type.fields().isEmpty()) {
+            return new ShapedRecord(type, Values.asList(value));
+        }
         if (value == null
                 || (type.isSameAs(target)
                         && target.modifier() < 0
@@ -26,9 +59,15 @@ record TypedValue(SqlType type, @Nullable Object value) {
             return value;
         }
         if (type.kind() == TypeKind.RECORD && target.kind() == TypeKind.RECORD) {
+            TypedValue record = resolveShape(execution);
+            if (record.type.fields().isEmpty()
+                    && !Values.asList(value).isEmpty()
+                    && !execution.usesOldBehavior(UNKNOWN_FIELDS)) {
+                throw SqlException.unsupported("converting " + UNKNOWN_FIELDS);
+            }
             List<@Nullable Object> fields = new ArrayList<>();
             for (SqlType.Field field : target.fields()) {
-                fields.add(getField(fields.size()).convert(field.type(), execution));
+                fields.add(record.getField(fields.size()).convert(field.type(), execution));
             }
             return fields;
         }

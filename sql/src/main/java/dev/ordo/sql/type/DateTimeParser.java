@@ -32,6 +32,8 @@ public final class DateTimeParser {
     private static final Pattern YEAR_LAST_DATE =
             Pattern.compile("(?<![\\d:])\\d{1,2}[-/.,\\s]++\\d++[-/.,\\s]++\\d++(?!:)");
 
+    private static final Pattern SINGLE_FIELD_DATE = Pattern.compile("\\w[-/.]\\w++[-/.]\\w");
+
     private final SqlType type;
     private final String text;
     private final ValueContext context;
@@ -76,6 +78,7 @@ public final class DateTimeParser {
         long time = hour < 0 ? 0 : DateTimes.createTime(hour, minute, micros);
         if (type.kind() == TypeKind.TIME) {
             checkSyntax(hour >= 0 && (zone == null || zone.isFixed() || !dateFields.isEmpty()));
+            checkSyntax(hasValidDatePart() || context.usesOldBehavior("a time with an invalid date"));
             return time;
         }
         long date = resolveDate();
@@ -84,6 +87,19 @@ public final class DateTimeParser {
         }
         long local = DateTimes.toTimestamp(date, time);
         return type.kind() == TypeKind.TIMESTAMP ? local : (zone == null ? context.getTimeZone() : zone).toUtc(local);
+    }
+
+    /** Returns whether the text of a time has no date, or a valid one in a single field. */
+    private boolean hasValidDatePart() {
+        if (dateFields.isEmpty() && namedMonth == 0) {
+            return true;
+        }
+        try {
+            resolveDate();
+        } catch (SqlException e) {
+            return false;
+        }
+        return SINGLE_FIELD_DATE.matcher(text).find();
     }
 
     private long narrowTimestamp(long timestamp) {
@@ -248,6 +264,9 @@ public final class DateTimeParser {
 
     /** Returns whether the first of the two numbers before the year is the day. */
     private boolean isDayFirst(long first, long second) {
+        if (type.kind() == TypeKind.TIME) {
+            return first > 12; // The date is only checked.
+        }
         DateOrder order = context.getDateOrder();
         String hint = "Set DateStyle to 'ISO, DMY' if the day comes first, or to 'ISO, MDY' if the month does.";
         if (order == DateOrder.UNSPECIFIED && first != second && Math.max(first, second) <= 12) {

@@ -3,14 +3,23 @@ package dev.ordo.sql.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.TestDatabase;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogEditor;
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SampleValues;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -88,5 +97,29 @@ class ColumnTypeChangeTest {
         } catch (SqlException _) {
             return false;
         }
+    }
+
+    @Test
+    void readsRowsWhoseNumericKeyWasWidenedWithoutARewrite() {
+        database.executeScript("""
+                CREATE TABLE accounts (branch text, id numeric(10, 2), owner text, PRIMARY KEY (branch, id));
+                CREATE INDEX ON accounts (id);
+                INSERT INTO accounts VALUES ('a', 12.5, 'Ada'), ('a', 200, 'Ben'), ('b', -3, NULL)""");
+        Catalog catalog = new CatalogStore(List.of()).load(database.getTransaction());
+        Table table = catalog.getObjects(Table.class).getFirst();
+        Column widened = table.getColumn("id").withType(Types.NUMERIC);
+        UnaryOperator<Index.Key> widenKey = key ->
+                key.columnId() == widened.id() ? new Index.Key(key.columnId(), null, Types.NUMERIC, false, false) : key;
+        new CatalogEditor(database.getTransaction(), catalog)
+                .put(table.withColumn(widened)
+                        .withIndexes(table.indexes().stream()
+                                .map(index -> index.withDefinition(
+                                        index.keys().stream().map(widenKey).toList(), null))
+                                .toList()));
+
+        assertThat(database.query("SELECT * FROM accounts")).containsExactly("a|12.5|Ada", "a|200|Ben", "b|-3|null");
+        database.executeScript("UPDATE accounts SET owner = 'Bea' WHERE id = 200; DELETE FROM accounts WHERE id < 0");
+        database.execute("ALTER TABLE accounts ALTER id TYPE numeric(10, 2)");
+        assertThat(database.query("SELECT * FROM accounts ORDER BY id")).containsExactly("a|12.50|Ada", "a|200.00|Bea");
     }
 }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredCallsTest {
     private static final String BODY = " RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT 'other'$$";
@@ -91,5 +92,20 @@ class StoredCallsTest {
                 """.formatted(BODY, database.getRoleName()));
 
         assertThat(database.query("SELECT * FROM folded")).containsExactly("ann");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"nextval\"('\"public\".\"numbers\"'::\"regclass\")",
+                "nextval(CAST('numbers' AS regclass))",
+                "currval('numbers')"
+            })
+    void defaultDependsOnItsSequenceInAnySpelling(String value) {
+        database.executeScript("CREATE SEQUENCE numbers; CREATE TABLE tickets (id bigint DEFAULT " + value + ")");
+
+        assertThatExceptionOfType(SqlException.class)
+                .isThrownBy(() -> database.execute("DROP SEQUENCE numbers"))
+                .withMessageContaining("other objects depend on it");
     }
 }

@@ -1,0 +1,102 @@
+package dev.ordo.sql.plpgsql;
+
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Schema;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.RoutineBody;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the variables of a row type the current columns of their relation, after DDL during the call. */
+final class RowVariables {
+    /** A variable, and the version of the relation whose columns it has. */
+    record RowVariable(Variable variable, Relation relation) {}
+
+    private final Activation activation;
+    private final Catalog declarationCatalog;
+
+    /** By the variable's index. Replaced, not modified. */
+    private Map<Integer, RowVariable> variables;
+
+    private boolean hasChangedType;
+
+    RowVariables(Activation activation, Compilation compilation) {
+        this.activation = activation;
+        this.declarationCatalog = compilation.catalog;
+        this.variables = compilation.rowVariables;
+    }
+
+    /** Converts the variables to the current columns. One whose value does not fit them keeps its type until it is assigned. */
+    void refreshTypes() {
+        if (!hasCatalogChanged()) {
+            return;
+        }
+        for (RowVariable row : variables.values()) {
+            Relation current = findChangedRelation(row);
+            if (current != null) {
+                try {
+                    setRow(row, current, convertValue(row, current));
+                } catch (SqlException e) {
+                    if (!e.code().startsWith("22")) {
+                        throw e;
+                    }
+                }
+            }
+        }
+    }
+
+    /** Gives variable, whose value is about to be replaced, the current columns. */
+    void prepareAssignment(Variable variable) {
+        RowVariable row = hasCatalogChanged() ? variables.get(variable.index()) : null;
+        Relation current = row == null ? null : findChangedRelation(row);
+        if (row != null && current != null) {
+            setRow(row, current, null);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasCatalogChanged() {
+        return hasChangedType || activation.execution.getCatalog() != declarationCatalog;
+    }
+
+    private @Nullable Relation findChangedRelation(RowVariable row) {
+        Catalog catalog = activation.execution.getCatalog();
+        // A table that was dropped and created again is found by its name.
+        Relation current = catalog.findObject(row.relation.oid()) instanceof Relation relation
+                ? relation
+                : catalog.findObject(row.relation.schemaOid()) instanceof Schema schema
+                        ? catalog.findRelation(new QualifiedName(schema.name(), row.relation.name()), List.of())
+                        : null;
+        return current != null && !RoutineBody.getRowType(current).equals(RoutineBody.getRowType(row.relation))
+                ? current
+                : null;
+    }
+
+    private @Nullable Object convertValue(RowVariable row, Relation current) {
+        TypedValue old = new TypedValue(RoutineBody.getRowType(row.relation), activation.values[row.variable.index()]);
+        if (old.value() == null) {
+            return null;
+        }
+        List<@Nullable Object> fields = new ArrayList<>();
+        for (Column column : current.columns()) {
+            int index = Iterables.indexOf(row.relation.columns(), oldColumn -> oldColumn.id() == column.id());
+            fields.add(index < 0 ? null : old.getField(index).convert(column.type(), activation.execution));
+        }
+        return fields;
+    }
+
+    private void setRow(RowVariable row, Relation current, @Nullable Object value) {
+        hasChangedType = true;
+        variables = new TreeMap<>(variables);
+        variables.put(row.variable.index(), new RowVariable(row.variable, current));
+        activation.setType(row.variable, RoutineBody.getRowType(current));
+        activation.setValue(row.variable, value);
+    }
+}
