@@ -196,3 +196,23 @@ create table people (name text, surname text)
 insert into people values ('Ada', 'King')
 alter table people alter name type text using name || ' ' || surname, drop column surname
 select * from people
+create table sums (a text check (a <> b), b text)
+insert into sums values ('1', '2')
+alter table sums drop b, alter a type int using a::int + b::int, add b int
+select * from sums
+-- Whole rows, row types of output parameters, and column names with a schema.
+set search_path = public
+create table pairs (a int, b int, check (row(pairs.*) is not null), check (not pairs is null))
+insert into pairs values (1, 2)
+create function find_pair(out pair pairs) language sql as 'select p from pairs p'
+create view second_values as select y from find_pair() f(x, y)
+create view qualified as select public.pairs.b from public.pairs, (select 1) one
+alter table pairs add c int
+insert into pairs values (1, 2)
+alter table pairs rename to couples
+insert into couples values (1, 2)
+alter table couples rename to pairs
+alter table pairs drop a
+alter table pairs rename b to d
+select * from second_values
+select * from qualified

@@ -2,13 +2,17 @@ package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ResolvedNames;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.SourcePosition;
+import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.ConstantContext;
@@ -113,17 +117,43 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
                                 editor.getTokens().get(editor.getTokenIndex(new SourcePosition(offset))),
                                 Identifiers.quote(column.name()))));
         NameRewriter rewriter = NameRewriter.createForRenames(oldCatalog, catalog);
+        if (definition.owner() instanceof Table table && definition.kind() == DdlSupport.ExpressionKind.CHECK) {
+            rewriteWholeRows(Parser.parseExpression(text), table, editor);
+        }
         if (!(definition.owner() instanceof View)) {
             return rewriter.rewriteExpression(Parser.parseExpression(editor.getText()))
                     .text();
         }
         ViewAliases aliases = new ViewAliases(text, editor);
         aliases.keepFunctionNames();
+        aliases.removeSchemasFromColumns();
         for (ResolvedNames.RowSource source : names.rowSources()) {
             aliases.keepColumnNames(
                     source, getColumns(oldCatalog, source.relationOid()), getColumns(catalog, source.relationOid()));
         }
         return aliases.keepResultNames(rewriter.rewriteQuery(editor.getText()));
+    }
+
+    /** Gives the references in expression to the row of oldTable its new name, and expands those in ROW. */
+    private void rewriteWholeRows(SourceExpression expression, Table oldTable, TextEditor editor) {
+        String name = Identifiers.quote(catalog.getTable(oldTable.oid()).name());
+        for (Expression.ColumnReference reference : SyntaxTrees.findAll(expression, Expression.ColumnReference.class)) {
+            if (oldTable.findColumn(reference.name()) == null) {
+                editor.replaceName(reference.position(), name);
+            }
+        }
+        SyntaxTrees.findAll(expression, Expression.Star.class)
+                .forEach(star -> editor.replaceName(star.position(), name + ".*"));
+        String columnNames = oldTable.columns().stream()
+                .map(column -> Identifiers.quote(column.name()))
+                .collect(Collectors.joining(", "));
+        for (Expression.Row row : SyntaxTrees.findAll(expression, Expression.Row.class)) {
+            for (Expression field : row.fields()) {
+                if (field instanceof Expression.Star star) {
+                    editor.replaceName(star.position(), columnNames);
+                }
+            }
+        }
     }
 
     private static List<Column> getColumns(Catalog catalog, int relationOid) {

@@ -165,16 +165,21 @@ final class DropCommands {
         if (table.findColumn(column.name()) == null) {
             return;
         }
-        dropDependents(
-                describe(new DependentColumn(table, column)),
-                new DependencyFinder(context).findDependents(table, column));
-        DependencyFinder.findMembersOn(context.getTable(tableOid), column)
-                .forEach(member -> dropMember(tableOid, member));
+        dropColumnUsers(table, column);
         table = context.getTable(tableOid);
         context.editor.put(table.withColumns(table.columns().stream()
                 .filter(other -> other.id() != column.id())
                 .toList()));
         dropColumnAttachments(table, column);
+    }
+
+    /** Drops what uses {@code column}, but not the column itself. */
+    void dropColumnUsers(Table table, Column column) {
+        dropDependents(
+                describe(new DependentColumn(table, column)),
+                new DependencyFinder(context).findDependents(table, column));
+        DependencyFinder.findMembersOn(context.getTable(table.oid()), column)
+                .forEach(member -> dropMember(table.oid(), member));
     }
 
     void dropConstraint(Table table, AlterTableAction.DropConstraint action) {

@@ -145,6 +145,9 @@ final class TableCommands {
             for (AlterTableAction action : statement.actions()) {
                 if (getActionRank(action, oldTable, conversionInputs) == rank) {
                     applyAction(context.getTable(tableOid), action, typeChanges);
+                } else if (rank == 0 && action instanceof AlterTableAction.DropColumn drop) {
+                    Table table = context.getTable(tableOid);
+                    new DropCommands(context, drop.cascade()).dropColumnUsers(table, table.getColumn(drop.column()));
                 }
             }
             if (!typeChanges.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.collect.Iterables;
 import dev.ordo.sql.ResolvedNames;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
@@ -38,6 +39,16 @@ final class ViewAliases {
         for (FromItem.Function function : SyntaxTrees.findAll(query, FromItem.Function.class)) {
             if (function.alias() == null) {
                 replaceAlias(function.call().name(), null, List.of());
+            }
+        }
+    }
+
+    /** Shortens {@code schema.table.column}, which cannot refer to an alias. */
+    void removeSchemasFromColumns() {
+        for (Expression.ColumnReference column : SyntaxTrees.findAll(query, Expression.ColumnReference.class)) {
+            if (column.schema() != null) {
+                editor.replaceName(
+                        column.position(), Identifiers.quote(new QualifiedName(column.table(), column.name())));
             }
         }
     }

@@ -208,8 +208,8 @@ public final class Modifications {
             if (writtenKeys.contains(ByteBuffer.wrap(key))
                     || (frame.reader instanceof StatementSnapshot snapshot
                             && snapshot.hasWritten(key)
-                            && !frame.execution.usesOldBehavior(
-                                    "ON CONFLICT on a row that its statement has written"))) {
+                            && !frame.execution.usesOldBehavior("ON CONFLICT on a row that its statement has written")
+                            && snapshot.hasChanged(key))) {
                 throw new SqlException(
                                 SqlState.CARDINALITY_VIOLATION,
                                 "ON CONFLICT DO UPDATE command cannot affect row a second time")

@@ -55,14 +55,19 @@ final class StatementSnapshot extends ForwardingTransaction {
         if (!changedRowKeys.add(ByteBuffer.wrap(key))) {
             return false;
         }
-        Original original = originals.get(key);
-        if (original != null && !Arrays.equals(original.value, delegate.get(key))) {
+        if (hasChanged(key)) {
             throw createConcurrentChange();
         }
         return true;
     }
 
-    /** Returns whether the statement, or a function or trigger that it has called, has written key. */
+    /** Returns whether the statement, or a function or trigger that it has called, has changed the value of key. */
+    boolean hasChanged(byte[] key) {
+        Original original = originals.get(key);
+        return original != null && !Arrays.equals(original.value, delegate.get(key));
+    }
+
+    /** Returns whether {@link #hasChanged} can be true, without a read. */
     boolean hasWritten(byte[] key) {
         return originals.containsKey(key);
     }

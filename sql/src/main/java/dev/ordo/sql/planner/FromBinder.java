@@ -270,7 +270,7 @@ final class FromBinder {
                             ? ExpressionBinder.expandRecord(result.value())
                             : List.of(result));
         }
-        int rowTypeOid = routine != null
+        int rowTypeOid = routine != null && routine.returnRelationOid() != 0
                 ? routine.returnRelationOid()
                 : binder.findNameRecorder()
                         .filter(_ -> values.size() == 1)

@@ -170,6 +170,16 @@ final class NameRecorder {
             if (binder.catalog.findObject(routine.returnRelationOid()) instanceof Relation relation) {
                 registerRowType(function.returnType(), relation);
             }
+            List<Routine.Parameter> outputs = routine.getOutputParameters();
+            for (int i = 0; i < outputs.size(); i++) {
+                if (binder.catalog.findObject(outputs.get(i).relationOid()) instanceof Relation relation) {
+                    registerRowType(
+                            outputs.size() == 1
+                                    ? function.returnType()
+                                    : function.returnType().fields().get(i).type(),
+                            relation);
+                }
+            }
         } else {
             function.argumentTypes().forEach(type -> recordCast(type, function.returnType()));
         }
