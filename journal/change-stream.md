@@ -15,13 +15,13 @@ or updates. The options were reasoned, and only the last was built.
 | The state machine writes them as rows, while a slot exists | Chosen. Restart, state transfer, replicas and `ordo verify` cover them with no further code. The price is that every site stores them |
 
 A position counts bytes, as in PostgreSQL, and not seqnos. So lag queries and the retention mean what operators expect, and each change has
-a position of its own, by which Debezium resumes within a transaction. A restore skips 2^48 positions.
+a position of its own, by which Debezium resumes within a transaction. A restore skips at least 2^48 positions.
 
 ## What consumers needed
 
 - **The order of statements.** Large and unreplayable transactions were sent as net writes in key order. `UPDATE trips SET id = -id`
   then inserts before it deletes, which violates a subscriber's unique index. With a publication, the origin keeps the original order.
-  Transactions with DDL do not, because their earlier rows may not decode under the final schema.
+  A transaction with DDL keeps it for the tables whose storage it does not replace.
 - **Insert or update.** Reading each written row would put disk reads on the apply thread. A certified point read already says whether the
   row exists. The other rows are prefetched.
 - **Old schemas.** Each version of a published table is stored until the last change that uses it is deleted. The stored bytes are copied,

@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.session.settings.StartupOptions;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.catalog.Catalog;
@@ -41,6 +42,13 @@ public final class ClientSessionFactory {
                 : ScramVerifier.parse(role.passwordVerifier());
     }
 
+    /** Throws 57P03 if the start-up parameters are those of a replication connection, and this site is cut off. */
+    public void checkReplicationAvailable(Map<String, String> parameters) {
+        if (engine.isCutOff() && StartupOptions.isReplication(parameters)) {
+            throw Futures.createUnreachableError();
+        }
+    }
+
     /**
      * Opens the session of an authenticated client.
      *
@@ -75,7 +83,6 @@ public final class ClientSessionFactory {
         boolean isReplication = StartupOptions.isReplication(parameters);
         if (isReplication) {
             engine.openSlots(context).checkPrivilege(engine.getCatalog());
-            engine.openSlots(context).checkAvailable();
         }
         engine.getSessions().register(activity, user.isSuperuser() ? -1 : user.getMaxSessionCount());
         return new ClientSession(context, statementCount, isReplication);

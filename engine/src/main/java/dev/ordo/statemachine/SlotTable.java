@@ -10,6 +10,7 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,6 +28,11 @@ public final class SlotTable {
 
     /** More than a cluster writes between a backup and its restore, so that no position is used twice. */
     private static final long RESTORE_POSITION_GAP = 1L << 48;
+
+    /** More than a cluster writes. */
+    private static final long POSITIONS_PER_MILLISECOND = 1 << 20;
+
+    private static final Instant POSITION_EPOCH = Instant.parse("2025-01-01T00:00:00Z");
 
     /** More than the lost sites have written beyond the survivor of a forced view, and more than twice what a slot retains. */
     static final long FORCED_VIEW_POSITION_GAP = 1L << 44;
@@ -146,16 +152,23 @@ public final class SlotTable {
         writer.put(SystemKeys.SLOT_TABLE, out.toByteArray());
     }
 
-    /** Drops the slots of a restored state, since their consumers may have changes that it lacks. */
-    static void dropRestoredSlots(StoreWriter writer) {
-        if (writer.get(SystemKeys.SLOT_TABLE, ReadMode.BLOCKING) != null) {
-            SlotTable table = read(writer);
-            table.slotsByName.clear();
-            table.endPosition += RESTORE_POSITION_GAP;
-            table.startPosition = table.endPosition;
-            table.write(writer);
-            StreamLog.deleteAll(writer);
-        }
+    /**
+     * Drops the slots of a restored state, since their consumers may have changes that it lacks. Its positions continue
+     * from restoreTime, and so repeat those of neither the backup's cluster nor another restore.
+     */
+    static void dropRestoredSlots(StoreWriter writer, Instant restoreTime) {
+        long clockPosition = Math.clamp(
+                        restoreTime.toEpochMilli() - POSITION_EPOCH.toEpochMilli(),
+                        0,
+                        Long.MAX_VALUE / 2 / POSITIONS_PER_MILLISECOND)
+                * POSITIONS_PER_MILLISECOND;
+        SlotTable table = read(writer);
+        table.slotsByName.clear();
+        table.endPosition = Math.max(
+                clockPosition, table.endPosition + RESTORE_POSITION_GAP + clockPosition % RESTORE_POSITION_GAP);
+        table.startPosition = table.endPosition;
+        table.write(writer);
+        StreamLog.deleteAll(writer);
     }
 
     public List<Slot> getSlots() {

@@ -16,6 +16,7 @@ import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -89,7 +90,7 @@ public final class StateMachine {
     }
 
     /** Makes the data of store the start of a new cluster with configuration, at the next seqno. */
-    public static void refoundState(Store store, Configuration configuration) {
+    public static void refoundState(Store store, Configuration configuration, Instant restoreTime) {
         long seqno = store.getPublishedSeqno() + 1;
         StoreWriter writer = store.getWriter();
         writer.beginEntry(seqno);
@@ -97,7 +98,7 @@ public final class StateMachine {
                 new char[] {SystemKeys.ATTACHMENT, SystemKeys.CHUNK, SystemKeys.ADVISORY_LOCK, SystemKeys.REPLICA}) {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
-        SlotTable.dropRestoredSlots(writer);
+        SlotTable.dropRestoredSlots(writer, restoreTime);
         writer.put(
                 SystemKeys.ORDER_STATE,
                 OrderState.createFounding(configuration, seqno).encode());

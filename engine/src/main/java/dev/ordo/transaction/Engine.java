@@ -23,6 +23,7 @@ import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.activity.SessionRegistry;
 import dev.ordo.transaction.activity.StatementStatistics;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -77,7 +78,7 @@ public final class Engine implements AutoCloseable {
 
     /** Makes the data of store, such as a restored backup, the start of a new cluster at the next seqno. */
     public static void refoundState(Store store, Configuration configuration) {
-        StateMachine.refoundState(store, configuration);
+        StateMachine.refoundState(store, configuration, Instant.EPOCH);
     }
 
     /** Returns a state machine for store that decides as an engine with extraFunctions does, without a cluster. */
@@ -94,6 +95,11 @@ public final class Engine implements AutoCloseable {
     /** Returns the broadcast's state at the seqno of state, or null if state is empty. */
     public static @Nullable OrderState readOrderState(StoreReader state) {
         return StateMachine.readOrderState(state);
+    }
+
+    /** Returns whether the site has neither its lease nor contact with a majority. */
+    public boolean isCutOff() {
+        return !isCurrent() && !site.cluster.hasMajority();
     }
 
     /** Starts the timers. The site serves once its first lease message has been applied. */

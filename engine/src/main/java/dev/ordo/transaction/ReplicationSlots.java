@@ -47,13 +47,6 @@ public final class ReplicationSlots {
         }
     }
 
-    /** Throws 57P03 at a cut-off site, which makes libpq try the consumer's next host. */
-    public void checkAvailable() {
-        if (!site.lease.isCurrent() && !site.cluster.hasMajority()) {
-            throw Futures.createUnreachableError();
-        }
-    }
-
     /** Returns the site's latest state, which the caller closes. */
     public SharedSnapshot acquireSnapshot() {
         return new SharedSnapshot(site.store.acquireSnapshot());

@@ -9,8 +9,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.storage.Snapshot;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -26,12 +24,9 @@ class SlotFailoverTest {
         site.setCutOff(true);
         cluster.runUntil(() -> !site.engine.isCurrent());
         ClientSessionFactory factory = new ClientSessionFactory(site.engine, new OutcomeListener() {});
-        SqlException error = TestClient.catchError(() -> factory.openSession(
-                Map.of("user", "ordo", "replication", "database"),
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 1),
-                1,
-                null,
-                null));
+        factory.checkReplicationAvailable(Map.of());
+        SqlException error =
+                TestClient.catchError(() -> factory.checkReplicationAvailable(Map.of("replication", "database")));
         assertThat(error.code()).isEqualTo("57P03");
     }
 

@@ -169,6 +169,7 @@ final class StartupHandler extends ConnectionHandler {
         }
         // libpq moves on to its next host after 57P03 only if that precedes AuthenticationOk.
         server.checkNotDraining();
+        server.sessionFactory.checkReplicationAvailable(parameters);
         writer.writeAuthenticationSuccess(serverFinalMessage);
         isAuthenticated = true;
         SessionHandler session = new SessionHandler(this, parameters);

@@ -61,6 +61,12 @@ class CopyTest extends ServerFixture {
     }
 
     @Test
+    void refusesAReorderedHeaderInAnotherSpelling() throws IOException {
+        assertThat(copyIn("CSV HEADER", "Body, ID\n1,2\n")).startsWith("E:22P04");
+        assertThat(copyIn("CSV HEADER", "ID, Body\n1,2\n")).startsWith("C:COPY 1");
+    }
+
+    @Test
     void appliesCsvOptions() throws IOException {
         copyIn(
                 "(FORMAT csv, DELIMITER ';', QUOTE '''', ESCAPE '\\', NULL 'x', FORCE_NULL (body), ENCODING 'latin1')",

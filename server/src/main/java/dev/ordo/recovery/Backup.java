@@ -7,11 +7,11 @@ import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
+import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.storage.ThreadPriority;
-import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -136,10 +136,11 @@ public final class Backup {
 
     /** Returns what gives each site of a new cluster this backup's rows, users and passwords. */
     public ClusterInitializer.StoreFounder createFounder(boolean useHardLinks) {
+        Instant restoreTime = Instant.now();
         return (storeDirectory, membership) -> {
             copyStore(storeDirectory, useHardLinks);
             try (RocksStore store = RocksStore.open(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
-                Engine.refoundState(store, membership);
+                StateMachine.refoundState(store, membership, restoreTime);
                 store.advanceDurableLogSeqno(store.getPublishedSeqno());
             }
             return Recovery.readStoredOrderState(storeDirectory);

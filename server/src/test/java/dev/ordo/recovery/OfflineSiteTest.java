@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.server.TestSites;
+import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.statemachine.BufferedTransaction;
+import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreFiles;
 import java.io.IOException;
@@ -71,6 +73,26 @@ class OfflineSiteTest {
                         .getSummary()
                         .seqno())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void restoredClustersRepeatNoStreamPosition() throws IOException {
+        Backup backup = OfflineSite.createBackup(configuration, directory.resolve("backup"));
+        long usedPosition = StoreFiles.readStore(store, StreamLog::readEndPosition);
+        for (String name : List.of("first", "second")) {
+            Path siteDirectory = directory.resolve(name);
+            SiteConfiguration restored = ClusterInitializer.initializeCluster(
+                            List.of(new ClusterInitializer.Site(
+                                    configuration.getLocalSite(), siteDirectory.resolve("site"))),
+                            siteDirectory.resolve("authority"),
+                            Map.of(),
+                            backup.createFounder(true))
+                    .getFirst();
+            long position = StoreFiles.readStore(
+                    new StoreDirectories(restored.getDataDirectory()).getStore(), StreamLog::readEndPosition);
+            assertThat(position).isGreaterThanOrEqualTo(usedPosition + (1 << 20));
+            usedPosition = position;
+        }
     }
 
     @Test

@@ -2,12 +2,14 @@ package dev.ordo.session.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import dev.ordo.session.copy.CopyOptions.Format;
 import dev.ordo.session.copy.CopyOptions.Header;
 import dev.ordo.sql.error.SqlException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Reads COPY's text and CSV formats. Lines end in LF, CRLF or CR. Unlike PostgreSQL, it skips a leading UTF-8 byte
@@ -161,12 +163,24 @@ final class DelimitedRowReader extends CopyRowReader {
             index = decodeField(index, lineEnd);
             names.add(new String(fieldBytes, 0, fieldBytesLength, options.charset()));
         }
-        boolean isPermutation = names.size() == columnNames.size() && names.containsAll(columnNames);
+        boolean isPermutation =
+                isReordered(names, columnNames) || isReordered(normalizeNames(names), normalizeNames(columnNames));
         if ((options.header() == Header.MATCH || isPermutation || lineNumber > 1) && !names.equals(columnNames)) {
             throw createFormatError("column name mismatch in header line: got \"%s\", expected the columns %s"
                             .formatted(abbreviateLine(start, lineEnd), String.join(", ", columnNames)))
                     .withHint("List the columns after the table name, in the order of the data.");
         }
+    }
+
+    private static boolean isReordered(List<String> names, List<String> expectedNames) {
+        return names.size() == expectedNames.size() && names.containsAll(expectedNames) && !names.equals(expectedNames);
+    }
+
+    /** A header may spell the column trip_id as "Trip ID". */
+    private static List<String> normalizeNames(List<String> names) {
+        return names.stream()
+                .map(name -> CharMatcher.anyOf(" \t_-").removeFrom(name).toLowerCase(Locale.ROOT))
+                .toList();
     }
 
     /** Empties {@code fieldBytes}. Decoding never lengthens a line. */
