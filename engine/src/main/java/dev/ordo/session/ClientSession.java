@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -163,6 +164,7 @@ public final class ClientSession implements AutoCloseable {
                 isUnnamedStatementUnused = false;
             }
             objects.addPortal(portalName, portal);
+            runner.boundQueries.add(portal);
             writer.writeBindComplete();
             return null;
         });
@@ -234,6 +236,14 @@ public final class ClientSession implements AutoCloseable {
         } catch (SqlException e) {
             rejectMessage(e, false);
         }
+    }
+
+    /** Returns whether the portal is executed differently if Sync follows, and its client need not await a response first. */
+    public boolean dependsOnNextMessage(String portalName) {
+        PreparedStatement statement = objects.getPortal(portalName).statement;
+        return block.canCommitInParts()
+                && (statement.command() instanceof SessionStatement.DeclareCursor
+                        || (statement.sql() != null && statement.sql().isDdl()));
     }
 
     /** Handles Close of a prepared statement. */
@@ -359,6 +369,21 @@ public final class ClientSession implements AutoCloseable {
                 : new SqlException(SqlState.IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout");
     }
 
+    /** Returns the error with which to end the connection because of cause. It is 40003 if a commit is not acknowledged yet. */
+    public SqlException convertFatalError(SqlException cause) {
+        return block.commitReport.convertError(cause, true);
+    }
+
+    /** Returns whether the session has submitted a commit, and has yet to finish the response that reports it. */
+    public boolean isReportingCommit() {
+        return block.commitReport.isUnacknowledged();
+    }
+
+    /** Notes that all received messages are handled. */
+    public void recordEndOfInput() {
+        block.expireBarrier();
+    }
+
     /** Cancels the running statement. A commit that was submitted is not affected. Thread-safe. */
     public void cancel() {
         cancel(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
@@ -464,7 +489,8 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private void fail(SqlException cause) {
-        SqlException error = context.explainCancellation(cause);
+        SqlException error = block.commitReport.convertError(context.explainCancellation(cause), false);
+        block.commitReport.recordError(error);
         suspension = null;
         suspendedOperation = null;
         runner.endPortal(true);
@@ -489,6 +515,7 @@ public final class ClientSession implements AutoCloseable {
         context.reportChangedSettings();
         writer.writeReadyForQuery(block.getState().indicator);
         block.releaseOutput();
+        block.commitReport.reset();
         isBetweenRequests = true;
         isUnnamedStatementUnused = false;
         context.tracker.endRequest(block.getState().indicator);

@@ -44,7 +44,9 @@ final class CopyCommands {
             }
             load = new CopyLoad(copy, context, block, portal.isAloneInTransaction, mode);
         }
-        bufferReservation.resize(load.getBufferBytes());
+        if (!load.isCommittingPart()) {
+            bufferReservation.resize(load.getBufferBytes());
+        }
         Suspension suspension = load.run(mode);
         if (suspension == null) {
             portal.result = new CommandResult("COPY " + load.getRowCount());

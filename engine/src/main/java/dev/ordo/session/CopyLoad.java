@@ -43,6 +43,9 @@ final class CopyLoad {
     /** A part conflicts with every change of the catalog, such as the start and the end of a staged load. */
     private static final int MAX_PART_ATTEMPTS = 16;
 
+    /** At least a minute of delays. */
+    private static final int MAX_PART_REFUSALS = 600;
+
     private static final int INTERRUPT_CHECK_INTERVAL_ROWS = 256;
 
     private enum Strategy {
@@ -68,6 +71,7 @@ final class CopyLoad {
 
     private int stagedLoadOid;
     private int partAttemptCount;
+    private int partRefusalCount;
     private long pendingBytes;
     private boolean isInputComplete;
     private boolean hasInsertedAllRows;
@@ -104,6 +108,10 @@ final class CopyLoad {
 
     long getBufferBytes() {
         return decoder.getBufferBytes() + partRows.array().length;
+    }
+
+    boolean isCommittingPart() {
+        return isCommittingPart;
     }
 
     long getRowCount() {
@@ -253,8 +261,9 @@ final class CopyLoad {
         }
     }
 
-    /** Returns null once the part has committed, or has conflicted and is to be repeated. */
+    /** Returns null once the part has committed, or has conflicted and is to be repeated. After a refusal, it returns a delay. */
     private @Nullable Suspension commitPart(ReadMode mode) {
+        Suspension delay = null;
         try {
             Suspension suspension = block.commitPart(mode);
             if (suspension != null) {
@@ -262,14 +271,23 @@ final class CopyLoad {
             }
             completePart();
         } catch (SqlException e) {
-            if (e.state() != SqlState.SERIALIZATION_FAILURE || ++partAttemptCount == MAX_PART_ATTEMPTS) {
+            if (canAwaitAdmission(e)) {
+                delay = Suspension.createOverloadDelay();
+            } else if (e.state() != SqlState.SERIALIZATION_FAILURE || ++partAttemptCount == MAX_PART_ATTEMPTS) {
                 throw e;
             }
             hasInsertedAllRows = false;
         }
         isCommittingPart = false;
         inserter = null;
-        return null;
+        return delay;
+    }
+
+    /** The load's own earlier parts may have caused the overload, so a later part waits for it to end. */
+    private boolean canAwaitAdmission(SqlException error) {
+        return error.state() == SqlState.INSUFFICIENT_RESOURCES
+                && committedRowCount > 0
+                && ++partRefusalCount < MAX_PART_REFUSALS;
     }
 
     private void completePart() {
@@ -287,6 +305,7 @@ final class CopyLoad {
         committedSkippedRowCount = skippedRowCount;
         committedLineNumber = lastLineNumber;
         partAttemptCount = 0;
+        partRefusalCount = 0;
         partRows.truncate(0);
     }
 

@@ -2,8 +2,8 @@ package dev.ordo.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement.DeclareCursor;
 import dev.ordo.sql.ast.SessionStatement.Fetch;
@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** DECLARE, FETCH, MOVE and CLOSE. */
 final class CursorCommands {
+    private final SessionSettings settings;
     private final SessionObjects objects;
     private final TransactionBlock block;
     private final StatementPreparer preparer;
 
-    CursorCommands(SessionObjects objects, TransactionBlock block, StatementPreparer preparer) {
+    CursorCommands(
+            SessionSettings settings, SessionObjects objects, TransactionBlock block, StatementPreparer preparer) {
+        this.settings = settings;
         this.objects = objects;
         this.block = block;
         this.preparer = preparer;
@@ -53,12 +56,13 @@ final class CursorCommands {
             checkHoldAllowed(declaration, result.getStatement(), portal);
             cursor.setResult(result);
         } else {
-            cursor.setResult(transaction.declareVolatileCursor(query, portal.parameters, mode));
+            cursor.setResult(transaction.declareVolatileCursor(query, portal.parameters, true, mode));
         }
         block.markResultsReceived();
         objects.addPortal(declaration.name(), cursor);
         if (declaration.withHold()) {
             cursor.ownTransaction = block.detachTransaction();
+            cursor.declaredSettings = settings.createCheckpoint();
         }
         return "DECLARE CURSOR";
     }
@@ -72,6 +76,7 @@ final class CursorCommands {
     @Nullable
     Suspension fetch(Fetch fetch, Portal portal, ReadMode mode) {
         Portal cursor = objects.getPortal(fetch.cursorName());
+        cursor.checkNotFailed();
         if (cursor.result == null
                 || cursor.isComplete
                 || (!fetch.isMove() && !Objects.equals(cursor.columns, portal.columns))) {
@@ -82,15 +87,16 @@ final class CursorCommands {
         if (suspension != null) {
             return suspension;
         }
-        StatementResult rows = requireNonNull(cursor.result);
-        portal.result = new FetchResult(fetch, cursor.hasRowVersions ? () -> nextUnchangedRow(rows) : rows::nextRow);
+        portal.fetchedCursor = cursor;
+        portal.result = new FetchResult(
+                fetch, cursor.hasRowVersions ? () -> nextUnchangedRow(cursor) : () -> cursor.nextRow(settings));
         portal.isStreaming = cursor.isStreaming || cursor.hasRowVersions;
         return null;
     }
 
     /** Skips the rows that the transaction has changed since it read them, and removes the column of row versions. */
-    private @Nullable Object @Nullable [] nextUnchangedRow(StatementResult rows) {
-        for (@Nullable Object[] row = rows.nextRow(); row != null; row = rows.nextRow()) {
+    private @Nullable Object @Nullable [] nextUnchangedRow(Portal cursor) {
+        for (@Nullable Object[] row = cursor.nextRow(settings); row != null; row = cursor.nextRow(settings)) {
             if (block.getTransaction().hasRowVersions(requireNonNull(row[row.length - 1]))) {
                 return Arrays.copyOf(row, row.length - 1);
             }

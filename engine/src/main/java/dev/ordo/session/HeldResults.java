@@ -59,8 +59,18 @@ final class HeldResults {
         }
     }
 
-    /** Replaces each result that the commit replayed. The last comes first, so that the positions stay valid. */
+    /** Replaces each result that the commit replayed. */
     void replaceReplayed(ValueContext context, ClientContext client) {
+        try {
+            replaceEntries(context, client);
+        } catch (RuntimeException | StackOverflowError e) {
+            writer.truncate(entries.getFirst().start()); // The client must not get results that replay has superseded.
+            throw e;
+        }
+    }
+
+    /** The last comes first, so that the positions stay valid. */
+    private void replaceEntries(ValueContext context, ClientContext client) {
         for (int index = entries.size() - 1; index >= 0; index--) {
             Entry entry = entries.get(index);
             QueryResult replayed = entry.result().getReplayedResult();

@@ -9,13 +9,10 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the transactions into which a {@link SchemaChangeDriver} splits a DDL statement. */
 final class OnlineSchemaChange {
-    private static final long OVERLOAD_PAUSE_MILLIS = 100;
 
     private final SchemaChangeDriver driver;
     private final SessionContext context;
@@ -56,8 +53,7 @@ final class OnlineSchemaChange {
                     context.clearCancelRequest();
                     context.endStatement();
                 } else if (e.state() == SqlState.INSUFFICIENT_RESOURCES) {
-                    return new Suspension.Completion(new CompletableFuture<>()
-                            .completeOnTimeout(true, OVERLOAD_PAUSE_MILLIS, TimeUnit.MILLISECONDS));
+                    return Suspension.createOverloadDelay();
                 }
             }
         }

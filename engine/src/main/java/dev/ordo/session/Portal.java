@@ -3,8 +3,11 @@ package dev.ordo.session;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.session.copy.CopyRowEncoder;
+import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
@@ -64,6 +67,17 @@ final class Portal {
     @Nullable
     Transaction ownTransaction;
 
+    /** The settings with which a cursor WITH HOLD was declared. */
+    SessionSettings.@Nullable Checkpoint declaredSettings;
+
+    /** The cursor from which this FETCH or MOVE takes rows. */
+    @Nullable
+    Portal fetchedCursor;
+
+    /** Why the portal can return no more rows, or null. */
+    @Nullable
+    SqlException failure;
+
     /** Whether the client learns the statement's columns only from a description of this portal. */
     boolean allowsNewColumns;
 
@@ -112,6 +126,37 @@ final class Portal {
         result = queryResult;
         columns = columns == null ? null : queryResult.getColumns();
         isStreaming = !queryResult.isBuffered();
+    }
+
+    /** Returns the next row of {@link #result}, computed with {@link #declaredSettings} if there are any. */
+    @Nullable
+    Object @Nullable [] nextRow(SessionSettings settings) {
+        StatementResult rows = requireNonNull(result);
+        if (declaredSettings == null) {
+            return rows.nextRow();
+        }
+        SessionSettings.Checkpoint currentSettings = settings.createCheckpoint();
+        settings.restore(declaredSettings);
+        try {
+            return rows.nextRow();
+        } finally {
+            settings.restore(currentSettings);
+        }
+    }
+
+    /** The client discards the rows of a statement that fails, so the cursor must not continue after them. */
+    void markFailed() {
+        failure = new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot continue after an error");
+        if (fetchedCursor != null) {
+            fetchedCursor.markFailed();
+        }
+    }
+
+    void checkNotFailed() {
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     void close() {

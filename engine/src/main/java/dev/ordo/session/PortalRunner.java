@@ -20,6 +20,7 @@ final class PortalRunner {
     /** A row on its way out exists as values, and in a buffer that is copied when it grows. */
     private static final int OUTPUT_COPY_COUNT = 4;
 
+    final BoundQueries boundQueries;
     private final SessionContext context;
     private final ResponseWriter writer;
     private final TransactionBlock block;
@@ -33,6 +34,7 @@ final class PortalRunner {
     private @Nullable OnlineSchemaChange schemaChange;
 
     PortalRunner(SessionContext context, TransactionBlock block, SessionCommands commands, LongAdder statementCount) {
+        this.boundQueries = new BoundQueries(context.objects, block);
         this.context = context;
         this.writer = context.writer;
         this.block = block;
@@ -49,6 +51,11 @@ final class PortalRunner {
         }
         if (runningPortal == null) {
             block.checkNotFailed(portal.statement.command());
+            portal.checkNotFailed();
+            Suspension opening = boundQueries.openOtherQueries(portal, mode);
+            if (opening != null) {
+                return opening;
+            }
             boolean resumesRows = !portal.isComplete
                     && (portal.result instanceof QueryResult || portal.result instanceof FetchResult);
             Suspension siteWait = resumesRows ? block.awaitFetch(portal) : null;
@@ -80,6 +87,9 @@ final class PortalRunner {
                     ? result.getRowCount()
                     : portal.rowCount;
             context.tracker.endStatement(portal.statement, rowCount, hasFailed);
+            if (hasFailed) {
+                portal.markFailed();
+            }
         }
         runningPortal = null;
         schemaChange = null;
@@ -95,6 +105,7 @@ final class PortalRunner {
         }
         portal.isAloneInTransaction = portal.isLastOfRequest && block.canCommitInParts();
         runningPortal = portal;
+        block.commitReport.reset();
         context.tracker.beginStatement(portal.statement);
         statementCount.increment();
         portal.earlierRowCount += portal.rowCount;
@@ -153,7 +164,7 @@ final class PortalRunner {
         }
         StatementResult result = requireNonNull(portal.result);
         while (portal.columns == null || portal.rowCount < maxRowCount) {
-            @Nullable Object[] row = portal.isComplete ? null : result.nextRow();
+            @Nullable Object[] row = portal.isComplete ? null : portal.nextRow(context.settings);
             if (row == null) {
                 complete(portal, result, maxRowCount);
                 return null;
@@ -196,5 +207,8 @@ final class PortalRunner {
         }
         writer.writeCommandComplete(tag);
         block.heldResults.add(portal, maxRowCount, responseStart);
+        if (block.commitReport.recordCompletion()) {
+            block.releaseOutput(); // A fatal error discards held output.
+        }
     }
 }

@@ -67,7 +67,7 @@ final class SessionCommands {
         this.block = block;
         this.preparer = preparer;
         this.copyCommands = copyCommands;
-        this.cursors = new CursorCommands(objects, block, preparer);
+        this.cursors = new CursorCommands(context.settings, objects, block, preparer);
     }
 
     /**
@@ -130,8 +130,7 @@ final class SessionCommands {
                 || command instanceof DeclareCursor
                 || command instanceof SetConstraints
                 || (command instanceof ShowVariable(String name)
-                        && name != null
-                        && Setting.find(name) == Setting.SEQNO);
+                        && (name == null || Setting.find(name) == Setting.SEQNO));
     }
 
     private static @Nullable Suspension complete(Portal portal, String tag) {
@@ -167,8 +166,7 @@ final class SessionCommands {
             context.sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
         if (chain) {
-            block.beginBlock();
-            setReadOnly(wasReadOnly, false);
+            block.beginChainedBlock(wasReadOnly);
         }
         return complete(portal, tag);
     }
@@ -197,11 +195,19 @@ final class SessionCommands {
     private @Nullable Suspension showVariable(Portal portal, @Nullable String name) {
         List<@Nullable Object[]> rows = new ArrayList<>();
         if (name != null) {
+            if (Setting.find(name) == Setting.SEQNO) {
+                block.getTransaction().checkLatestStateReadable();
+            }
             rows.add(new Object[] {context.getSetting(name)});
         } else {
             Arrays.stream(Setting.values())
                     .sorted(Comparator.comparing(Setting::getDisplayName, String.CASE_INSENSITIVE_ORDER))
-                    .forEach(setting -> rows.add(new Object[] {setting.getDisplayName(), context.getValue(setting)}));
+                    .forEach(setting -> rows.add(new @Nullable Object[] {
+                        setting.getDisplayName(),
+                        setting != Setting.SEQNO || block.getTransaction().isLatestStateCurrent()
+                                ? context.getValue(setting)
+                                : null
+                    }));
         }
         portal.result = new CommandResult("SHOW", rows);
         return null;

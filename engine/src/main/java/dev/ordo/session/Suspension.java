@@ -1,6 +1,7 @@
 package dev.ordo.session;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The reason why an operation of a {@link ClientSession} is incomplete. */
 public sealed interface Suspension {
@@ -19,4 +20,9 @@ public sealed interface Suspension {
 
     /** Resume the operation when {@code future} has completed, normally or not. */
     record Completion(CompletableFuture<?> future) implements Suspension {}
+
+    /** Returns the delay before a step that was refused with 53000 is repeated. */
+    static Suspension createOverloadDelay() {
+        return new Completion(new CompletableFuture<>().completeOnTimeout(true, 100, TimeUnit.MILLISECONDS));
+    }
 }

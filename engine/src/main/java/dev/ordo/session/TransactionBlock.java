@@ -55,6 +55,7 @@ final class TransactionBlock {
     private static final int SAVEPOINT_BYTES = 200;
 
     final HeldResults heldResults;
+    final CommitReport commitReport = new CommitReport();
     final SessionValueContext valueContext;
 
     private final SessionContext context;
@@ -74,6 +75,9 @@ final class TransactionBlock {
     /** Whether the transaction has updated or failed, which uses up the request id. */
     private boolean consumesRequestId;
 
+    /** The access mode that AND CHAIN has passed to the block, or null. */
+    private @Nullable Boolean chainedReadOnly;
+
     private @Nullable CompletableFuture<Long> outcome;
     private @Nullable StatementRetry retry;
 
@@ -89,8 +93,9 @@ final class TransactionBlock {
         return state;
     }
 
+    /** Returns whether a block has begun or a statement has run. Parse alone opens nothing. */
     boolean isOpen() {
-        return state != State.IMPLICIT || transaction != null;
+        return state != State.IMPLICIT || outcome != null || (transaction != null && transaction.hasSnapshot());
     }
 
     @Nullable
@@ -183,9 +188,19 @@ final class TransactionBlock {
         Transaction owner = cursor.ownTransaction != null ? cursor.ownTransaction : getTransaction();
         Suspension suspension = awaitSite(owner);
         if (suspension == null) {
+            if (cursor.ownTransaction != null) {
+                owner.markResultsReceived(); // Each FETCH has its own bound on waits.
+            }
             owner.checkFetchAllowed();
         }
         return suspension;
+    }
+
+    /** Notes that the session waits for its client, whose next message may follow any number of other commits. */
+    void expireBarrier() {
+        if (transaction != null) {
+            transaction.expireBarrier();
+        }
     }
 
     /** Returns null once other sessions can take the advisory locks that this one has released. */
@@ -235,6 +250,14 @@ final class TransactionBlock {
 
     void beginBlock() {
         state = State.IN_BLOCK;
+        getTransaction(); // It fixes the value of now().
+    }
+
+    /** Begins the block of AND CHAIN, whose access mode is not one of the settings that an error undoes. */
+    void beginChainedBlock(boolean isReadOnly) {
+        context.settings.setTransactionReadOnly(isReadOnly);
+        chainedReadOnly = isReadOnly;
+        beginBlock();
     }
 
     /** Commits. Call it again after each suspension. If it throws {@link SqlException}, the transaction has ended. */
@@ -258,10 +281,17 @@ final class TransactionBlock {
             if (!preparation.isDone()) {
                 return new Suspension.Completion(preparation);
             }
+            boolean isUpdate = transaction.hasRunUpdate() || transaction.hasWrites();
             outcome = transaction.commit(mode);
+            if (isUpdate) {
+                commitReport.recordSubmission();
+            }
         }
         if (!outcome.isDone()) {
             return new Suspension.Completion(outcome);
+        }
+        if (outcome.isCompletedExceptionally() && outcome.exceptionNow() instanceof SqlException) {
+            commitReport.reset();
         }
         if (allowsRetry && canRetry(outcome)) {
             if (mode == ReadMode.NON_BLOCKING) {
@@ -284,11 +314,14 @@ final class TransactionBlock {
             discardTransaction();
             throw failure instanceof SqlException error ? error : new IllegalStateException(failure);
         }
-        if (retry != null) {
-            retry.replaceHeldResult();
+        try {
+            if (retry != null) {
+                retry.replaceHeldResult();
+            }
+            heldResults.replaceReplayed(valueContext, context);
+        } finally {
+            endTransaction(true);
         }
-        heldResults.replaceReplayed(valueContext, context);
-        endTransaction(true);
         return null;
     }
 
@@ -324,7 +357,11 @@ final class TransactionBlock {
     Suspension commitPart(ReadMode mode) {
         SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
         try {
-            return commit(mode, false); // Its caller retries, with smaller parts.
+            Suspension suspension = commit(mode, false); // Its caller retries, with smaller parts.
+            if (suspension == null) {
+                commitReport.recordPartCommit();
+            }
+            return suspension;
 
         } finally {
             context.settings.restore(settings);
@@ -368,7 +405,12 @@ final class TransactionBlock {
             return;
         }
         if (savepoints.isEmpty()) {
+            Boolean isReadOnly = chainedReadOnly;
             rollback();
+            if (isReadOnly != null) {
+                context.settings.setTransactionReadOnly(isReadOnly);
+                chainedReadOnly = isReadOnly;
+            }
         }
         state = State.FAILED;
     }
@@ -393,6 +435,7 @@ final class TransactionBlock {
         transaction = null;
         outcome = null;
         retry = null;
+        chainedReadOnly = null;
         consumesRequestId = false;
         savepoints.clear();
         heldResults.clear();
@@ -426,7 +469,16 @@ final class TransactionBlock {
 
     void releaseSavepoint(String name) {
         checkInBlock("RELEASE SAVEPOINT");
-        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+        List<Savepoint> released = savepoints.subList(findSavepointIndex(name), savepoints.size());
+        context.settings.restoreAccessMode(released.getFirst().settings());
+        applyRestoredAccessMode();
+        released.clear();
+    }
+
+    private void applyRestoredAccessMode() {
+        if (transaction != null) {
+            transaction.restoreReadOnlyMode(context.settings.isTransactionReadOnly());
+        }
     }
 
     void rollbackToSavepoint(String name) {
@@ -435,9 +487,7 @@ final class TransactionBlock {
         Savepoint savepoint = savepoints.getLast();
         objects.closePortalsSince(savepoint.sequence());
         context.settings.restore(savepoint.settings());
-        if (transaction != null) {
-            transaction.restoreReadOnlyMode(context.settings.isTransactionReadOnly());
-        }
+        applyRestoredAccessMode();
         getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
         connection.releaseTransactionLocks(savepoint.lockCount());
         getTransaction().restoreConstraintModes(savepoint.constraintModes());

@@ -14,6 +14,7 @@ import dev.ordo.statemachine.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction between its COMMIT and its answer. */
@@ -41,6 +42,10 @@ final class PendingCommit {
 
     private final Connection connection;
     private final Attachments.LocalClient client;
+
+    /** It differs from client if the transaction has changed the identity, which may revert when it ends. */
+    private final Attachments.LocalClient firstClient;
+
     private final String roleName;
     private final String clientIdentity;
     private final ReadGate gate;
@@ -66,6 +71,7 @@ final class PendingCommit {
 
         this.connection = connection;
         this.client = connection.getLocalClient();
+        this.firstClient = gate.getFirstClient();
         this.roleName = connection.client.getRoleName();
         this.clientIdentity = connection.client.getClientIdentity();
         this.gate = gate;
@@ -167,8 +173,9 @@ final class PendingCommit {
     private void submitCommit() {
         enterState(State.SUBMITTED);
         // A client that attaches elsewhere after this point waits for that site's periodic report instead.
-        boolean needsProgress = site.attachments.isAttachedElsewhere(client)
-                && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
+        boolean needsProgress =
+                (site.attachments.isAttachedElsewhere(client) || site.attachments.isAttachedElsewhere(firstClient))
+                        && site.stateMachine.getClusterVersion() >= Message.RequestProgress.MIN_CLUSTER_VERSION;
         Futures.whenDone(
                 site.submitter.submit(
                         message,
@@ -195,6 +202,16 @@ final class PendingCommit {
         }
     }
 
+    private void awaitVisibility(long seqno, Consumer<Boolean> listener) {
+        site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
+            if (isVisible && !firstClient.getIdentity().equals(clientIdentity)) {
+                site.attachments.awaitVisibility(firstClient, seqno, deadlineNanos, listener);
+            } else {
+                listener.accept(isVisible);
+            }
+        });
+    }
+
     private void handleOutcome(long seqno, Outcome outcome) {
         if (outcome instanceof Outcome.Conflict conflict) {
             if (intents != null) {
@@ -215,7 +232,7 @@ final class PendingCommit {
             transaction.sequenceDraws.applyReplay(replayed.results(), connection);
             recordContender(-1, replayed.conflictKey());
         }
-        site.attachments.awaitVisibility(client, seqno, deadlineNanos, isVisible -> {
+        awaitVisibility(seqno, isVisible -> {
             if (!isVisible) {
                 future.completeExceptionally(
                         createUnknownOutcomeError("cannot confirm it in time at another site of this client"));

@@ -7,17 +7,26 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.Message;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether the site may answer a transaction's next statement, and waits until it may. */
 final class ReadGate {
     private final Connection connection;
     private final SiteServices site;
 
-    /** Whether a strict transaction's barrier has been applied. */
-    private volatile boolean hasPassedBarrier;
+    /** A strict transaction's barrier counts only if it was submitted in the current epoch. */
+    private final AtomicInteger barrierEpoch = new AtomicInteger();
+
+    private final AtomicInteger passedBarrierEpoch = new AtomicInteger(-1);
 
     /** How long the transaction has waited here since its client's last answer. */
     private volatile long waitedNanos;
+
+    /** The client as of the transaction's first statement, and its identity as of the last. Null before the first. */
+    private Attachments.@Nullable LocalClient firstClient;
+
+    private @Nullable String lastIdentity;
 
     ReadGate(Connection connection) {
         this.connection = connection;
@@ -40,9 +49,14 @@ final class ReadGate {
                 .thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
     }
 
+    /** Returns whether the site may answer now, without marking the answer stale. */
+    boolean isOpen(TransactionOptions options, boolean hasSnapshot) {
+        return site.lease.isCurrent() && (hasSnapshot || isFreshEnough(options));
+    }
+
     /** Throws unless the site may answer now. Returns whether the answer must be marked stale. */
     boolean checkOpen(TransactionOptions options, boolean hasSnapshot, boolean isUpdate) {
-        if (site.lease.isCurrent() && (hasSnapshot || isFreshEnough(options))) {
+        if (isOpen(options, hasSnapshot)) {
             return false;
         }
         long seqno = site.store.getPublishedSeqno();
@@ -57,6 +71,32 @@ final class ReadGate {
             return true;
         }
         throw createRefusal(isUpdate);
+    }
+
+    /** Notes that the snapshot has the commits of the client's current identity. */
+    void recordIdentity() {
+        firstClient = firstClient != null ? firstClient : connection.getLocalClient();
+        lastIdentity = connection.client.getClientIdentity();
+    }
+
+    /** Returns whether the client has changed its identity since {@link #recordIdentity}, so that the snapshot may lack its commits. */
+    boolean hasNewIdentity() {
+        return lastIdentity != null && !lastIdentity.equals(connection.client.getClientIdentity());
+    }
+
+    Attachments.LocalClient getFirstClient() {
+        return firstClient != null ? firstClient : connection.getLocalClient();
+    }
+
+    /** Throws if the snapshot, which cannot advance, must have the commits of a new identity. Only an explicit one demands that. */
+    void refuseLateClientId(boolean hasReadRows) {
+        String clientId = connection.client.findSetting("ordo.client_id");
+        if (clientId != null && !clientId.isEmpty()) {
+            throw new SqlException(
+                            hasReadRows ? SqlState.ACTIVE_SQL_TRANSACTION : SqlState.SERIALIZATION_FAILURE,
+                            "the transaction's snapshot may lack commits of ordo.client_id=" + clientId)
+                    .withHint("Set ordo.client_id before the transaction's first query.");
+        }
     }
 
     /** Counts and returns the error of a site that is cut off or recovering. */
@@ -84,8 +124,21 @@ final class ReadGate {
         return wait.thenRun(() -> waitedNanos = site.scheduler.getNanoTime() - startNanos);
     }
 
-    void setInitialWait(long durationNanos) {
+    /** Continues the request of aborted, which has taken durationNanos so far. */
+    void continueRequest(ReadGate aborted, long durationNanos) {
         waitedNanos = durationNanos;
+        if (aborted.hasPassedBarrier()) {
+            passedBarrierEpoch.set(barrierEpoch.get());
+        }
+    }
+
+    /** Makes the snapshot wait for a new barrier, because a later request of the client will take it. */
+    void expireBarrier() {
+        barrierEpoch.incrementAndGet();
+    }
+
+    private boolean hasPassedBarrier() {
+        return passedBarrierEpoch.get() == barrierEpoch.get();
     }
 
     /** Notes that the client has had an answer. */
@@ -104,7 +157,7 @@ final class ReadGate {
     }
 
     private boolean hasReachedSeqnos(TransactionOptions options) {
-        return (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier)
+        return (options.consistency() != ReadConsistency.STRICT || hasPassedBarrier())
                 && (options.minSeqno() == 0 || site.store.getPublishedSeqno() >= options.minSeqno());
     }
 
@@ -150,10 +203,11 @@ final class ReadGate {
         }
 
         private void submitBarrier() {
-            if (options.consistency() == ReadConsistency.STRICT && barrier.isDone() && !hasPassedBarrier) {
+            if (options.consistency() == ReadConsistency.STRICT && barrier.isDone() && !hasPassedBarrier()) {
+                int epoch = barrierEpoch.get();
                 barrier = site.submitter.submit(new Message.Barrier()).thenAccept(delivery -> {
                     if (delivery instanceof Submitter.Applied) {
-                        hasPassedBarrier = true;
+                        passedBarrierEpoch.accumulateAndGet(epoch, Math::max);
                     }
                 });
             }

@@ -41,7 +41,7 @@ final class ReplicaAdministration {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "replicas need clusterVersion=%d; upgrade all sites".formatted(ReplicaTable.MIN_CLUSTER_VERSION));
         }
-        Outcome outcome = Futures.getOutcome(site.submitter
+        Outcome outcome = Futures.getChangeOutcome(site.submitter
                 .submit(new Message.SetReplicaMembership(replicaId, isMember))
                 .join());
         if (!((Outcome.Answer) outcome).value()) {

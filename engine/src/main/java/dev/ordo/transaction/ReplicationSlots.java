@@ -188,6 +188,6 @@ public final class ReplicationSlots {
             throw SqlException.unsupported(
                     "a replication slot below cluster version " + Publication.MIN_CLUSTER_VERSION);
         }
-        Futures.getOutcome(site.submitter.submit(message).join());
+        Futures.getChangeOutcome(site.submitter.submit(message).join());
     }
 }

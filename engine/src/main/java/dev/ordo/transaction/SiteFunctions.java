@@ -256,7 +256,8 @@ final class SiteFunctions {
     }
 
     private static Outcome apply(Message message, Connection connection) {
-        return Futures.getOutcome(connection.site.submitter.submit(message).join());
+        return Futures.getChangeOutcome(
+                connection.site.submitter.submit(message).join());
     }
 
     private static void sleep(double seconds, Connection connection) {

@@ -29,7 +29,7 @@ final class SnapshotAdvance {
 
     boolean isPossible(RecordingTransaction transaction) {
         return !isPinned
-                && transaction.isRecording()
+                && (transaction.isRecording() || !transaction.hasReadRows())
                 && transaction.getOpenCursorCount() == 0
                 && transaction.getReads().size() + transaction.getRangeRowCount() <= MAX_CHECKED_ROW_COUNT;
     }
@@ -41,6 +41,9 @@ final class SnapshotAdvance {
         }
         Snapshot unused = site.store.acquireSnapshot();
         try {
+            if (!transaction.isRecording() && !Read.isCatalogUnchanged(unused, transaction.getSnapshotSeqno(), mode)) {
+                return false;
+            }
             for (Read read : transaction.getReads()) {
                 if (!read.isUnchanged(unused, transaction.getSnapshotSeqno(), mode)) {
                     isPinned = true;

@@ -115,9 +115,15 @@ final class StatementExecutor {
 
     /** Runs the DECLARE of a {@link VolatileCursor} as a step of current. */
     QueryResult declareVolatileCursor(
-            PreparedSql query, @Nullable Object[] parameters, RecordingTransaction current, ReadMode mode) {
+            PreparedSql query,
+            @Nullable Object[] parameters,
+            boolean allowsNewColumns,
+            RecordingTransaction current,
+            ReadMode mode) {
         VolatileCursor source = runGuarded(
-                current, mode, () -> new VolatileCursor(planStatement(query, true, current), parameters, current));
+                current,
+                mode,
+                () -> new VolatileCursor(planStatement(query, allowsNewColumns, current), parameters, current));
         current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
         current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
         return new QueryResult(

@@ -59,7 +59,7 @@ public final class StatementRetry {
         }
         attemptCount++;
         Transaction attempt = connection.beginTransaction(aborted.getOptions());
-        attempt.setInitialWait(elapsedNanos);
+        attempt.continueRequest(aborted, elapsedNanos);
         boolean isUsable = false;
         try {
             latestResult = attempt.execute(statement, parameters, allowsNewColumns, ReadMode.BLOCKING);

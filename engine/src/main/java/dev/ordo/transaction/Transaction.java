@@ -160,7 +160,11 @@ public final class Transaction {
      * 3 s, and never fails: if the wait was in vain, the statement fails with 25006 or 57P03.
      */
     public CompletableFuture<Void> awaitReady() {
-        return gate.awaitOpen(options, recording != null);
+        return gate.awaitOpen(options, hasFinalSnapshot());
+    }
+
+    private boolean hasFinalSnapshot() {
+        return recording != null && !gate.hasNewIdentity();
     }
 
     /** Returns the catalog that the transaction's statements have seen and changed, or null before the first. */
@@ -250,10 +254,14 @@ public final class Transaction {
         return result != null ? result : admitAndRun(prepared, parameters, allowsNewColumns, true, mode);
     }
 
-    /** Declares a cursor for a query that is not read-only. Unlike {@link #execute}, it computes no row yet. */
-    public QueryResult declareVolatileCursor(PreparedSql query, @Nullable Object[] parameters, ReadMode mode) {
-        QueryResult result = executor.declareVolatileCursor(query, parameters, admitStatement(true, mode), mode);
-        growthGate.recordUpdate("");
+    /** Opens a query on the transaction's present state. Unlike {@link #execute}, it computes no row yet. */
+    public QueryResult declareVolatileCursor(
+            PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
+        QueryResult result = executor.declareVolatileCursor(
+                query, parameters, allowsNewColumns, admitStatement(!query.isReadOnly(), mode), mode);
+        if (!result.getStatement().isReadOnly()) {
+            growthGate.recordUpdate("");
+        }
         return result;
     }
 
@@ -302,9 +310,29 @@ public final class Transaction {
         }
     }
 
+    /** Returns whether the site's latest state has all commits that a first statement would have to see. */
+    public boolean isLatestStateCurrent() {
+        return gate.isOpen(options, hasFinalSnapshot());
+    }
+
+    /** Throws unless the site may report on its latest state. It marks the answer if it is stale. */
+    public void checkLatestStateReadable() {
+        if (gate.checkOpen(options, hasFinalSnapshot(), false)) {
+            connection.client.sendStaleWarning(site.lease.createStaleWarning(site.store.getPublishedSeqno()));
+        }
+    }
+
+    /** As {@link ReadGate#expireBarrier}, unless the snapshot is taken. */
+    public void expireBarrier() {
+        if (recording == null && !isEnded) {
+            gate.expireBarrier();
+        }
+    }
+
     /** Records that the client has received, or may have received, the results of all statements so far. */
     public void markResultsReceived() {
         gate.resetWait();
+        expireBarrier();
         retry = null;
         if (recording != null) {
             recording.markResultsReceived();
@@ -429,9 +457,9 @@ public final class Transaction {
         return retry;
     }
 
-    /** Counts durationNanos towards the bound on the next answer. */
-    void setInitialWait(long durationNanos) {
-        gate.setInitialWait(durationNanos);
+    /** As {@link ReadGate#continueRequest}. */
+    void continueRequest(Transaction aborted, long durationNanos) {
+        gate.continueRequest(aborted.gate, durationNanos);
     }
 
     /** Ends the transaction without effect. It does nothing if the transaction has ended, or is committing. */
@@ -484,7 +512,7 @@ public final class Transaction {
             throw new IllegalStateException("the transaction has ended");
         }
         long nowNanos = site.scheduler.getNanoTime();
-        boolean isStale = gate.checkOpen(options, recording != null, isUpdate);
+        boolean isStale = gate.checkOpen(options, hasFinalSnapshot(), isUpdate);
         RecordingTransaction current = recording;
         if (current == null) {
             current = takeSnapshot(mode);
@@ -498,6 +526,14 @@ public final class Transaction {
                             .formatted(TimeUnit.NANOSECONDS.toSeconds(MAX_AGE_NANOS)));
         }
         current = catchUpWithLocks(mode);
+        if (gate.hasNewIdentity() && !isStale && !isSnapshotStale) {
+            long requiredSeqno = site.store.getPublishedSeqno();
+            advanceSnapshot(current, mode);
+            if (current.getSnapshotSeqno() < requiredSeqno) {
+                gate.refuseLateClientId(current.hasReadRows());
+            }
+        }
+        gate.recordIdentity();
         if ((isUpdate || hasWrites()) && Objects.requireNonNull(advance).isDue(nowNanos)) {
             advanceSnapshot(current, mode);
         }

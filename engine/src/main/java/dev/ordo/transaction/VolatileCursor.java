@@ -3,8 +3,6 @@ package dev.ordo.transaction;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import java.util.function.Supplier;
@@ -21,7 +19,6 @@ final class VolatileCursor implements StatementResult {
     private final RecordingTransaction owner;
     private final int declaredWriteCount;
     private final StatementResult source;
-    private boolean hasFailed;
 
     VolatileCursor(PlannedExecution query, @Nullable Object[] parameters, RecordingTransaction owner) {
         this.query = query.getStatement();
@@ -32,17 +29,11 @@ final class VolatileCursor implements StatementResult {
 
     @Override
     public @Nullable Object @Nullable [] nextRow() {
-        if (hasFailed) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot continue after an error");
-        }
+
         int writeCount = owner.getWriteCount();
         owner.setVisibleWriteCount(Integer.MAX_VALUE);
-        hasFailed = true;
         try {
-            @Nullable Object[] row = source.nextRow();
-            hasFailed = false;
-            return row;
+            return source.nextRow();
         } finally {
             if (owner.getWriteCount() != writeCount) {
                 owner.endStep(null, REPLAY_OBSTACLE); // Savepoints count steps.

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A single site without a log or a network, for tests of the layers above the engine. Its order is immediate, and
@@ -33,6 +34,8 @@ public final class LocalEngine implements AutoCloseable {
     private long lastSeqno = 1;
     private long lastCounter;
     private volatile boolean hasCaughtUp = true;
+    private volatile boolean isCutOff;
+    private final AtomicInteger barrierCount = new AtomicInteger();
     volatile long wallClockOffsetMicros;
 
     private LocalEngine(String password) {
@@ -62,6 +65,16 @@ public final class LocalEngine implements AutoCloseable {
         byte[] payload = MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(message));
         CompletableFuture.runAsync(() -> new LoopbackCluster().submit(payload), executor)
                 .join();
+    }
+
+    /** Makes the site lose its majority, and so its lease. */
+    public void cutOff() {
+        isCutOff = true;
+    }
+
+    /** Returns the number of barriers that have been ordered. */
+    public int getBarrierCount() {
+        return barrierCount.get();
     }
 
     public Engine getEngine() {
@@ -106,8 +119,14 @@ public final class LocalEngine implements AutoCloseable {
     private final class LoopbackCluster implements Cluster {
         @Override
         public void submit(byte[] payload) {
+            if (isCutOff) {
+                return;
+            }
             Entry entry = new Entry(++lastSeqno, 0, 0, new Payload(SITE_ID, 0, ++lastCounter, false, payload));
             DecodedEntry decoded = engine.decodeEntry(entry);
+            barrierCount.addAndGet((int) decoded.getMessages().stream()
+                    .filter(Message.Barrier.class::isInstance)
+                    .count());
             engine.prefetch(decoded);
             engine.applyEntry(decoded);
             engine.publish(0);
@@ -126,7 +145,7 @@ public final class LocalEngine implements AutoCloseable {
 
         @Override
         public boolean hasMajority() {
-            return true;
+            return !isCutOff;
         }
 
         @Override

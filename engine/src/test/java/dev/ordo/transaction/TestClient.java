@@ -60,6 +60,11 @@ final class TestClient extends SystemClient {
     }
 
     @Override
+    public String getClientIdentity() {
+        return settings.getOrDefault("ordo.client_id", super.getClientIdentity());
+    }
+
+    @Override
     public String findSetting(String name) {
         return settings.get(name);
     }

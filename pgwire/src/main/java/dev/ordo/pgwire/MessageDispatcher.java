@@ -52,6 +52,20 @@ final class MessageDispatcher {
         }
     }
 
+    /** Returns whether the current message is an Execute that must wait for the type of its successor. It stays unread. */
+    static boolean needsNextMessage(MessageReader reader, ClientSession session) {
+        if (reader.getMessageType() != 'E' || reader.getBufferedLength() > 0 || session.isCopyingIn()) {
+            return false;
+        }
+        try {
+            return session.dependsOnNextMessage(reader.readString());
+        } catch (SqlException _) {
+            return false; // Its dispatch reports the error.
+        } finally {
+            reader.rewindMessage();
+        }
+    }
+
     /** Returns whether the current message of {@code reader} is Bind, Parse or Query. */
     static boolean startsStatement(MessageReader reader) {
         char type = reader.getMessageType();

@@ -150,7 +150,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             try {
                 handleMessages();
             } catch (SqlException e) {
-                closeWithError(e);
+                endSession(e);
             }
         }
         boolean shouldPauseReading = state != State.READY && reader.getBufferedLength() > MAX_WAITING_INPUT_BYTES;
@@ -171,7 +171,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 throw createShutdownError();
             }
         } catch (SqlException e) {
-            closeWithError(e);
+            endSession(e);
         }
     }
 
@@ -181,7 +181,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         isDeferred = false;
         for (int messageCount = 0; messageCount < MAX_CONSECUTIVE_MESSAGES; messageCount++) {
             Suspension suspension = session.getSuspension();
-            if (terminationError != null && !(suspension instanceof Suspension.Completion)) {
+            if (terminationError != null && !defersTermination(suspension)) {
                 throw terminationError;
             }
             if (suspension != null && !session.isCopyingIn()) {
@@ -201,9 +201,23 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
                 suspend(Suspension.OUTPUT);
                 return;
             }
+            if (MessageDispatcher.needsNextMessage(reader, session)) {
+                reader.unreadMessage();
+                awaitInput();
+                return;
+            }
             MessageDispatcher.dispatch(reader, session);
         }
         suspend(Objects.requireNonNullElse(session.getSuspension(), Suspension.OUTPUT));
+    }
+
+    /** A commit's response is completed first, unless that depends on the client. */
+    private boolean defersTermination(@Nullable Suspension suspension) {
+        return suspension instanceof Suspension.Completion
+                || (session.isReportingCommit()
+                        && (suspension == null
+                                ? reader.isFollowedBy('S') && reader.getBufferedLength() > Integer.BYTES
+                                : suspension instanceof Suspension.Worker));
     }
 
     /** A query yields to all waiting work, and an update only as part of a batch. */
@@ -220,6 +234,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     }
 
     private void awaitInput() {
+        session.recordEndOfInput();
         sendOutput();
         if (isDraining && session.isIdle()) {
             throw createShutdownError();
@@ -359,8 +374,12 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         if (System.nanoTime() - idleDeadlineNanos < 0) {
             scheduleIdleTimer();
         } else {
-            closeWithError(session.createIdleTimeoutError());
+            endSession(session.createIdleTimeoutError());
         }
+    }
+
+    private void endSession(SqlException cause) {
+        closeWithError(session.convertFatalError(cause));
     }
 
     private void closeSession() {

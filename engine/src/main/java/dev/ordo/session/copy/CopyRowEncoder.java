@@ -25,6 +25,7 @@ public final class CopyRowEncoder {
     private final Consumer<ByteWriter> consumer;
     private final ByteWriter message = new ByteWriter();
     private final ByteWriter field = new ByteWriter();
+    private boolean hasSentMessage;
 
     public CopyRowEncoder(List<ResultColumn> columns, CopyOptions options, Consumer<ByteWriter> consumer) {
         this.columns = columns;
@@ -74,6 +75,7 @@ public final class CopyRowEncoder {
 
     private void sendMessage(ByteWriter content) {
         consumer.accept(content);
+        hasSentMessage = true;
         content.truncate(0);
     }
 
@@ -113,7 +115,18 @@ public final class CopyRowEncoder {
         field.writeBytes(text.getBytes(options.charset()));
     }
 
+    /** Returns whether COPY FROM would skip the first character of the field, unless it is escaped or quoted. */
+    private boolean startsWithByteOrderMark() {
+        byte[] mark = DelimitedRowReader.UTF_8_BYTE_ORDER_MARK;
+        return !hasSentMessage
+                && message.size() == 0
+                && Arrays.equals(field.array(), 0, Math.min(field.size(), mark.length), mark, 0, mark.length);
+    }
+
     private void appendEscapedField() {
+        if (startsWithByteOrderMark()) {
+            message.writeByte('\\');
+        }
         byte[] bytes = field.array();
         int length = field.size();
         byte delimiter = options.delimiter();
@@ -134,7 +147,9 @@ public final class CopyRowEncoder {
         byte[] bytes = field.array();
         byte[] nullMarker = options.nullMarker();
         boolean isEndMarker = columns.size() == 1 && field.size() == 2 && bytes[0] == '\\' && bytes[1] == '.';
-        if (isEndMarker || Arrays.equals(bytes, 0, field.size(), nullMarker, 0, nullMarker.length)) {
+        if (isEndMarker
+                || startsWithByteOrderMark()
+                || Arrays.equals(bytes, 0, field.size(), nullMarker, 0, nullMarker.length)) {
             return true;
         }
         for (int index = 0; index < field.size(); index++) {

@@ -16,7 +16,7 @@ import java.util.Locale;
  * order mark, and blank lines where a row has several columns.
  */
 final class DelimitedRowReader extends CopyRowReader {
-    private static final byte[] UTF_8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+    static final byte[] UTF_8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
     private static final byte[] UTF_16LE_BYTE_ORDER_MARK = {(byte) 0xff, (byte) 0xfe};
     private static final byte[] UTF_16BE_BYTE_ORDER_MARK = {(byte) 0xfe, (byte) 0xff};
     private static final List<Character> COMMON_DELIMITERS = List.of(',', ';', '\t', '|');

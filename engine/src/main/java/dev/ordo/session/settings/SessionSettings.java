@@ -39,6 +39,18 @@ public final class SessionSettings {
                 : currentValues.isOn(Setting.TRANSACTION_READ_ONLY);
     }
 
+    public void setTransactionReadOnly(boolean isReadOnly) {
+        set(Setting.TRANSACTION_READ_ONLY.getDisplayName(), Boolean.toString(isReadOnly), true);
+    }
+
+    /** Restores only whether the transaction is read-only. */
+    public void restoreAccessMode(Checkpoint checkpoint) {
+        String value = checkpoint.current().get(Setting.TRANSACTION_READ_ONLY);
+        if (!value.equals(currentValues.get(Setting.TRANSACTION_READ_ONLY))) {
+            currentValues = currentValues.with(Setting.TRANSACTION_READ_ONLY, value);
+        }
+    }
+
     /** Sets a built-in or application-defined setting; a null {@code value} resets it. */
     public void set(String name, @Nullable String value, boolean isLocal) {
         Setting setting = Setting.find(name);

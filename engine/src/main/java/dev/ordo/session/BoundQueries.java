@@ -1,0 +1,81 @@
+package dev.ordo.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ast.Query;
+import dev.ordo.sql.ast.SessionStatement;
+import dev.ordo.sql.ast.WithClause;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.storage.ReadMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The portals of queries between Bind and their first Execute. A query reads the state of its transaction at Bind, so it is
+ * opened before any other statement runs. Usually its own Execute comes first, and nothing is opened here.
+ */
+final class BoundQueries {
+    private final SessionObjects objects;
+    private final TransactionBlock block;
+    private final List<Portal> portals = new ArrayList<>(1);
+
+    BoundQueries(SessionObjects objects, TransactionBlock block) {
+        this.objects = objects;
+        this.block = block;
+    }
+
+    /** Adds portal, unless it is a command or a modification, which reads the state at its Execute. */
+    void add(Portal portal) {
+        PreparedSql sql = portal.statement.sql();
+        if (portal.statement.command() == null
+                && sql != null
+                && sql.getStatement() instanceof Query query
+                && !hasModification(query.with())) {
+            removeClosedPortals();
+            portals.add(portal);
+        }
+    }
+
+    private static boolean hasModification(@Nullable WithClause with) {
+        return with != null && with.expressions().stream().anyMatch(table -> !(table.statement() instanceof Query));
+    }
+
+    private void removeClosedPortals() {
+        portals.removeIf(portal -> !objects.containsPortal(portal));
+    }
+
+    /** Opens the queries other than next, which is about to run. Call it again after each suspension. */
+    @Nullable
+    Suspension openOtherQueries(Portal next, ReadMode mode) {
+        portals.remove(next);
+        SessionStatement command = next.statement.command();
+        if (portals.isEmpty()
+                || block.getState() == TransactionBlock.State.FAILED
+                || command instanceof SessionStatement.Commit
+                || command instanceof SessionStatement.Rollback) {
+            return null;
+        }
+        removeClosedPortals();
+        while (!portals.isEmpty()) {
+            Suspension suspension = block.awaitSite();
+            if (suspension != null) {
+                return suspension;
+            }
+            openQuery(portals.getFirst(), mode);
+            portals.removeFirst();
+        }
+        return null;
+    }
+
+    private void openQuery(Portal portal, ReadMode mode) {
+        portal.allowsNewColumns = false;
+        try {
+            portal.setResult(block.beginStatement()
+                    .declareVolatileCursor(requireNonNull(portal.statement.sql()), portal.parameters, false, mode));
+        } catch (SqlException e) {
+            portal.failure = e;
+        }
+    }
+}

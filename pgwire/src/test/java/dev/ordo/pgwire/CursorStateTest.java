@@ -1,0 +1,62 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cursor returns all rows of the state in which it was opened, or an error. */
+class CursorStateTest extends ServerFixture {
+    @BeforeEach
+    void insertSeats() throws IOException {
+        client.queryRows("INSERT INTO seats SELECT id, 0 FROM generate_series(2, 1500) AS id");
+    }
+
+    @Test
+    void cursorCannotContinueAfterAFailedFetch() throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT 1 / (id - 1200) FROM seats; SAVEPOINT s");
+        assertThat(client.query("FETCH ALL FROM c")).contains("E:22012");
+        assertThat(client.query("ROLLBACK TO s; FETCH 1 FROM c")).contains("E:55000");
+    }
+
+    @Test
+    void portalCannotContinueAfterAFailedExecute() throws IOException {
+        client.pipeline("BEGIN")
+                .parse("", "SELECT 1 / (id - 1200) FROM seats")
+                .bind("p", "")
+                .execute("p", 1)
+                .pipeline("SAVEPOINT s")
+                .sync();
+        assertThat(client.execute("p", 0).sync()).contains("E:22012");
+        assertThat(client.pipeline("ROLLBACK TO s").execute("p", 1).sync()).contains("E:55000");
+    }
+
+    @Test
+    void portalReadsTheStateAtBind() throws IOException {
+        client.pipeline("BEGIN")
+                .parse("", "SELECT id FROM seats WHERE id < 4 ORDER BY -id")
+                .bind("p", "")
+                .sync();
+        client.queryRows("SAVEPOINT s; DELETE FROM seats WHERE id = 2; INSERT INTO seats VALUES (0, 0)");
+        assertThat(client.execute("p", 1).sync()).containsExactly("D:3", "s", "Z:T");
+        client.queryRows("ROLLBACK TO s");
+        assertThat(client.execute("p", 0).sync()).containsExactly("D:2", "D:1", "C:SELECT 2", "Z:T");
+    }
+
+    @Test
+    void cursorWithHoldKeepsTheSettingsOfItsDeclaration() throws IOException {
+        client.queryRows("SET app.tenant = 'north'");
+        client.queryRows("DECLARE c CURSOR WITH HOLD FOR SELECT current_setting('app.tenant') FROM seats");
+        assertThat(client.queryRows("SET app.tenant = 'south'; MOVE 1400 FROM c; FETCH 1 FROM c; SHOW app.tenant"))
+                .containsExactly("north", "south");
+    }
+
+    @Test
+    void cursorWithHoldIsDeclaredIfSyncArrivesLate() throws IOException {
+        client.parse("", "DECLARE c CURSOR WITH HOLD FOR SELECT 7").sync();
+        // The response to Flush is sent only after all three messages have been handled.
+        client.bind("", "").add('H').execute("", 0).readUntil("2");
+        assertThat(client.sync()).containsExactly("C:DECLARE CURSOR", "Z:I");
+    }
+}

@@ -1,0 +1,44 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The checks that precede a snapshot. */
+class ReadFreshnessTest extends ServerFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "; BEGIN"})
+    void strictReadPassesABarrierThatFollowsItsExecute(String suffix) throws IOException {
+        client.queryRows("SET ordo.read_mode = strict" + suffix);
+        client.parse("read", "TABLE seats").add('H').readUntil("1");
+        int barrierCount = server.engine.getBarrierCount();
+        assertThat(client.bind("", "read").execute("", 0).sync()).contains("D:1|0");
+        assertThat(server.engine.getBarrierCount()).isEqualTo(barrierCount + 1);
+    }
+
+    @Test
+    void strictStatementIsRetriedAfterAConflict() throws IOException {
+        client.queryRows("SET ordo.read_mode = strict");
+        long expectedCount = server.server.getStatistics().statementCount() + 2;
+        client.pipeline("UPDATE seats SET sold = sold + 1 RETURNING to_char(sold, 'FM999')")
+                .pipeline("UNLISTEN *")
+                .send();
+        await().until(() -> server.server.getStatistics().statementCount() == expectedCount);
+        otherClient.queryRows("UPDATE seats SET sold = 100");
+        assertThat(client.sync()).contains("D:101").noneMatch(message -> message.startsWith("E:"));
+    }
+
+    @Test
+    void cutOffSiteRefusesOrMarksItsSeqno() throws IOException {
+        server.engine.cutOff();
+        await().until(() -> !server.engine.getEngine().isCurrent());
+        assertThat(client.query("SHOW ordo.seqno")).contains("E:57P03");
+        client.queryRows("SET ordo.read_mode = stale");
+        assertThat(client.query("SHOW ordo.seqno")).contains("C:SHOW").anyMatch(message -> message.startsWith("N:"));
+        assertThat(client.queryRows("SHOW ALL")).contains("ordo.seqno|NULL");
+    }
+}

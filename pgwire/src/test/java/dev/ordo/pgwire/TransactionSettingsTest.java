@@ -1,0 +1,50 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The settings and the start of a transaction, where PostgreSQL has a rule of its own. */
+class TransactionSettingsTest extends ServerFixture {
+    @Test
+    void nowIsTheTimeOfBegin() throws IOException {
+        client.queryRows("BEGIN");
+        String later = otherClient.queryRows("SELECT clock_timestamp()").getFirst();
+        assertThat(client.queryRows("SELECT now() < '" + later + "'")).containsExactly("t");
+    }
+
+    @Test
+    void releaseRestoresTheAccessMode() throws IOException {
+        client.queryRows("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; TABLE seats; RELEASE s");
+        assertThat(client.query("UPDATE seats SET sold = 1; COMMIT")).containsExactly("C:UPDATE 1", "C:COMMIT", "Z:I");
+        assertThat(client.query("BEGIN READ ONLY; SAVEPOINT s; RELEASE s; UPDATE seats SET sold = 2"))
+                .contains("E:25006");
+    }
+
+    @Test
+    void chainKeepsTheAccessModeAfterAnError() throws IOException {
+        assertThat(client.query("BEGIN READ ONLY; COMMIT AND CHAIN; SELECT 1 / 0"))
+                .contains("E:22012");
+        assertThat(client.query("SELECT 1")).contains("E:25P02");
+        assertThat(client.queryRows(
+                        "ROLLBACK AND CHAIN; SHOW transaction_read_only; COMMIT; SHOW transaction_read_only"))
+                .containsExactly("on", "off");
+    }
+
+    @Test
+    void setConfigWithNullResetsTheSetting() throws IOException {
+        client.queryRows("SET app.tenant = 'north'; SET TimeZone = 'Asia/Tokyo'; SET ordo.request_id = 'order-1'");
+        client.queryRows(
+                "SELECT set_config('app.tenant', NULL, NULL), set_config('TimeZone', NULL, false), set_config('ordo.request_id', NULL, false)");
+        assertThat(client.queryRows("SHOW app.tenant; SHOW TimeZone; SHOW ordo.request_id"))
+                .containsExactly("", "UTC", "");
+        assertThat(client.query("SELECT set_config(NULL, 'x', false)")).contains("E:22004");
+    }
+
+    @Test
+    void parseAloneOpensNoTransaction() throws IOException {
+        client.add('Q', "SET idle_in_transaction_session_timeout = 1; SET idle_session_timeout = 200");
+        assertThat(client.parse("read", "TABLE seats").add('H').readUntil("E:")).endsWith("1", "E:57P05");
+    }
+}
