@@ -59,6 +59,10 @@ final class ChunkTable {
                         .size();
     }
 
+    boolean hasChunk(int siteId, Message.Commit commit, int index) {
+        return writer.get(getKey(siteId, commit.chunkGroupId(), index), ReadMode.BLOCKING) != null;
+    }
+
     /** Reads one chunk. A transaction may be too large for the heap to hold both all chunks and their writes. */
     Step readChunk(int siteId, Message.Commit commit, int index) {
         StagedChunks staged = findStaged(siteId, commit);

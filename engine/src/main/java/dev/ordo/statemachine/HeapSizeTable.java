@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap size that each site has last declared. */
 public final class HeapSizeTable {
+    /** The heap that applying a write takes besides its key and value. */
+    public static final long KEY_OVERHEAD_BYTES = 100;
+
     private HeapSizeTable() {}
 
     /** The heap of one site. */

@@ -43,6 +43,7 @@ public final class StateMachine {
     private final ChunkTable chunks;
     private final TableWatches watches;
     private final ChangeCapture changes;
+    private final HeapShortageDetector heapShortages;
     private final TransactionProcessor transactions;
     private boolean hasUnpublishedEntries;
 
@@ -64,6 +65,7 @@ public final class StateMachine {
         this.chunks = new ChunkTable(writer);
         this.watches = new TableWatches(writer);
         this.changes = new ChangeCapture(writer, record, catalogStore);
+        this.heapShortages = new HeapShortageDetector(writer, chunks, changes);
         this.prefetcher = new Prefetcher(store, changes);
         this.transactions = new TransactionProcessor(
                 writer, record, locks, chunks, watches, changes, sqlEngine, replayer, isOracleEnabled);
@@ -165,6 +167,11 @@ public final class StateMachine {
                 prefetcher.prefetch(commit, entry.getSeqno(), requestGeneration);
             }
         }
+    }
+
+    /** Returns why the next entry cannot be applied within heapBytes, or null. */
+    public @Nullable String findHeapShortage(DecodedEntry entry, long heapBytes) {
+        return heapShortages.findShortage(entry, getOrderState().getConfiguration(), heapBytes);
     }
 
     /** Applies the next entry, and stores the outcomes in it. Readers see nothing of it before {@link #publish}. */

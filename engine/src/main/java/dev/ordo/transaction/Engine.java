@@ -284,6 +284,11 @@ public final class Engine implements AutoCloseable {
         }
     }
 
+    /** Returns why the next entry cannot be applied within heapBytes, or null. Apply thread only. */
+    public @Nullable String findHeapShortage(DecodedEntry entry, long heapBytes) {
+        return site.stateMachine.findHeapShortage(entry, heapBytes);
+    }
+
     /**
      * Shows the applied entries to readers, and answers their clients.
      *

@@ -23,7 +23,6 @@ final class HeapLimit {
     /** The commits that a site has in flight can share one entry, which is applied in one step. */
     private static final int IN_FLIGHT_HEAP_DIVISOR = 2;
 
-    private static final long KEY_OVERHEAD_BYTES = 100;
     private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
 
     private final SiteServices site;
@@ -99,8 +98,9 @@ final class HeapLimit {
     /** Counts transaction as in flight and returns null, or returns why it does not fit into heap. */
     private @Nullable SqlException tryAdmitCommit(
             RecordingTransaction transaction, long streamByteCount, HeapSizeTable.Heap heap) {
-        long byteCount =
-                streamByteCount + transaction.getWriteByteCount() + transaction.getWriteCount() * KEY_OVERHEAD_BYTES;
+        long byteCount = streamByteCount
+                + transaction.getWriteByteCount()
+                + transaction.getWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
         SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
         if (refusal != null) {
             return refusal;

@@ -3,9 +3,12 @@ package dev.ordo.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -105,6 +108,28 @@ class HeapLimitTest {
         assertThatThrownBy(() ->
                         client.run("CREATE TABLE codes (code int CHECK (code IN (0" + ",1".repeat(10_000) + ")))"))
                 .hasMessageContaining("maxCatalogBytes=500000");
+    }
+
+    @Test
+    void findsAnEntryThatWasAdmittedForALargerHeap() {
+        VirtualCluster.VirtualSite site = cluster.getSite(1);
+        long startSeqno = site.store.getPublishedSeqno();
+        client.execute("UPDATE notes SET body = repeat('y', 100000) WHERE id <= 8");
+        long commitSeqno = client.commit();
+
+        StateMachine restarted = Engine.createOfflineStateMachine(site.store.copyAt(startSeqno), List.of());
+        List<Long> oversizedSeqnos = new ArrayList<>();
+        cluster.listEntries().stream()
+                .filter(entry -> entry.seqno() > startSeqno)
+                .map(DecodedEntry::new)
+                .forEach(entry -> {
+                    assertThat(restarted.findHeapShortage(entry, 2_000_000)).isNull();
+                    if (restarted.findHeapShortage(entry, 1_000_000) != null) {
+                        oversizedSeqnos.add(entry.getSeqno());
+                    }
+                    restarted.apply(entry);
+                });
+        assertThat(oversizedSeqnos).containsExactly(commitSeqno);
     }
 
     private void publishOldRows() {

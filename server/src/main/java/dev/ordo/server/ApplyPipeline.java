@@ -58,6 +58,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private record UniformBatch(List<Slot> slots, long deliveryNanos) {}
 
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final Engine engine;
     private final Store store;
     private final EntrySkip skip;
@@ -239,7 +240,14 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 if (unpublishedEntries.isEmpty()) {
                     publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
                 }
-                applyEntry(slot);
+                String obstacle = tryApplyEntry(slot);
+                if (obstacle != null) {
+                    progress = null;
+                    LOGGER.warn(
+                            "This site must copy another's rows, or restart with a larger memory.budget: {}", obstacle);
+                    stateTransferStarter.accept(obstacle, false);
+                    return;
+                }
                 unpublishedEntries.add(slot.entry());
                 long nowNanos = System.nanoTime();
                 boolean isIdle = index == batch.slots().size() - 1 && applyQueue.isEmpty();
@@ -272,8 +280,13 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         return true;
     }
 
-    private void applyEntry(Slot slot) {
+    /** Applies the entry and returns null, or returns why this site needs a state transfer to pass it. */
+    private @Nullable String tryApplyEntry(Slot slot) {
         try {
+            String shortage = engine.findHeapShortage(slot.decoded().join(), heapBytes);
+            if (shortage != null) {
+                return shortage;
+            }
             engine.applyEntry(slot.decoded().join());
         } catch (RuntimeException | Error failure) {
             LOGGER.error("Cannot apply the entry with seqno={}", slot.entry().seqno());
@@ -281,6 +294,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             throw failure;
         }
         skip.failedEntry.recordApplied(slot.entry().seqno());
+        return null;
     }
 
     private void recordStalls() {
