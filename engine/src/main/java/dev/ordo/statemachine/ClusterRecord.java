@@ -108,7 +108,7 @@ public final class ClusterRecord {
                 .orElseThrow();
     }
 
-    private void raiseVersion(int version) {
+    void raiseVersion(int version) {
         clusterVersion = Math.max(clusterVersion, version);
         checkVersionSupported();
     }

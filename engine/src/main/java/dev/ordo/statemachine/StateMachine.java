@@ -101,6 +101,10 @@ public final class StateMachine {
             writer.deleteRange(SystemKeys.begin(kind).toByteArray(), SystemKeys.getEnd(kind));
         }
         SlotTable.dropRestoredSlots(writer, restoreTime);
+        // The new cluster has no site and no entry of an earlier release.
+        ClusterRecord record = ClusterRecord.read(writer, ReadMode.BLOCKING);
+        record.raiseVersion(ClusterRecord.SUPPORTED_VERSION);
+        writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.put(
                 SystemKeys.ORDER_STATE,
                 OrderState.createFounding(configuration, seqno).encode());

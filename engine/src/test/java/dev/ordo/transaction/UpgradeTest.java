@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.ReadMode;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +71,45 @@ class UpgradeTest {
     @Test
     void replaysKnownSqlDuringAnUpgrade() {
         commitAfterConflict(new VirtualCluster(1, 2), "SELECT 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE trains (code text CHECK (substring(code SIMILAR '%#\"_#\"' ESCAPE '#') IS NOT NULL))",
+                "CREATE TABLE trains (number int DEFAULT array_position(ARRAY[1], 1, 1))",
+                "CREATE FUNCTION get_root(value float8 DEFAULT |/ 4) RETURNS float8 RETURN value",
+                "CREATE TABLE trains (details jsonb UNIQUE)",
+                "CREATE TABLE trains (details jsonb[] PRIMARY KEY)"
+            })
+    void storesNewSqlOnlyOnceAllSitesKnowIt(String statement) {
+        cluster.connect(1).run(statement);
+        assertThatThrownBy(() -> new VirtualCluster(1, 2).connect(1).run(statement))
+                .hasMessageContaining("below cluster version 3");
+    }
+
+    @Test
+    void stopsAtAReplayWhoseInputOnlyTheEarlierReleaseAccepts() {
+        VirtualCluster mixed = new VirtualCluster(1, 2);
+        TestClient client = mixed.connect(1);
+        client.run("CREATE TABLE trips (id int PRIMARY KEY, input text, departure time)");
+        client.run("INSERT INTO trips VALUES (1, '10:00')");
+        client.execute("UPDATE trips SET departure = input::time");
+        mixed.getSite(1).submitDelayNanos = Duration.ofMillis(100).toNanos();
+        TestClient other = mixed.connect(1);
+        other.execute("UPDATE trips SET input = '10:00 PM America/New_York'");
+        var _ = other.startCommit();
+        assertThatThrownBy(client::commit).hasMessageContainingAll("clusterVersion=2", "this form of time");
+    }
+
+    @Test
+    void restoredStateHasTheNewestClusterVersion() {
+        MemoryStore store = new VirtualCluster(1, 2).getSite(1).store;
+        MemoryStore restored = store.copyAt(store.getPublishedSeqno());
+        Engine.refoundState(
+                restored, Engine.readOrderState(restored.getWriter()).getConfiguration());
+        assertThat(ClusterRecord.read(restored.getWriter(), ReadMode.BLOCKING).getClusterVersion())
+                .isEqualTo(SUPPORTED_VERSION);
     }
 
     private static void commitAfterConflict(VirtualCluster target, String statement) {

@@ -67,11 +67,6 @@ public interface ExecutionContext extends FunctionContext {
         return null;
     }
 
-    /** Returns the version that all sites implement. It gates new catalog fields and changes of the replayable subset. */
-    default int getClusterVersion() {
-        return Integer.MAX_VALUE;
-    }
-
     /**
      * Reports that the memory that the statement holds has reached byteCount more than ever before, in steps of at least 1
      * MiB. Throws if the site cannot spare it. The memory is free again when the statement's result is closed.

@@ -72,6 +72,7 @@ public sealed interface DdlStatement extends Statement {
             boolean returnsSet,
             String language,
             String body,
+            boolean hasStandardBody,
             String volatility,
             boolean isStrict,
             boolean isSecurityDefiner,

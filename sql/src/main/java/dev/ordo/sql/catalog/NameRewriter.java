@@ -1,11 +1,14 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
@@ -59,6 +62,26 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
     /** As {@link #rewriteExpression}, and also the relations that have a schema; the others are WITH queries. */
     public String rewriteQuery(String queryText) {
         return rewriteText(queryText, Parser.parseQuery(queryText));
+    }
+
+    /** As {@link #rewriteQuery} for any statement, and also its targets and the relations that no WITH query may hide. */
+    public String rewriteStatement(String statementText) {
+        Statement statement = Parser.parseStatement(statementText).statement();
+        List<String> withNames = SyntaxTrees.findAll(statement, WithClause.CommonTableExpression.class).stream()
+                .map(WithClause.CommonTableExpression::name)
+                .toList();
+        List<QualifiedName> names = new ArrayList<>();
+        SyntaxTrees.findAll(statement, FromItem.Relation.class).stream()
+                .map(FromItem.Relation::name)
+                .filter(name -> !withNames.contains(name.name()))
+                .forEach(names::add);
+        SyntaxTrees.findAll(statement, DmlStatement.Insert.class).forEach(insert -> names.add(insert.table()));
+        SyntaxTrees.findAll(statement, DmlStatement.Update.class).forEach(update -> names.add(update.table()));
+        SyntaxTrees.findAll(statement, DmlStatement.Delete.class).forEach(delete -> names.add(delete.table()));
+        TextEditor editor = new TextEditor(statementText);
+        names.forEach(name -> replaceName(editor, name, catalog.findRelation(name, searchPath)));
+        return rewriteText(
+                editor.getText(), Parser.parseStatement(editor.getText()).statement());
     }
 
     private String rewriteText(String text, Object tree) {

@@ -208,6 +208,7 @@ final class DdlContext {
                         .getDateTimeLiterals());
         SourceExpression bare = Parser.parseExpression(literalEditor.getText());
         bind(table, bare, kind, targetType);
+        ExpressionVersions.checkSupported(bare, this);
 
         return kind == ExpressionKind.TRIGGER_CONDITION
                 ? TriggerCommands.renameColumn(bare, "", "")

@@ -10,12 +10,14 @@ import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE INDEX, and the definition of the indexes behind constraints. */
 final class IndexCommands {
+    private static final int JSONB_KEY_CLUSTER_VERSION = 3;
     private static final int MAX_KEY_COUNT = 32;
 
     private final DdlContext context;
@@ -97,6 +99,9 @@ final class IndexCommands {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
                     "data type " + type.displayName() + " has no default operator class for access method \"btree\"");
+        }
+        if (type.scalarType().kind() == TypeKind.JSONB) {
+            context.checkFeatureSupported(JSONB_KEY_CLUSTER_VERSION, "a jsonb key");
         }
         return new Index.Key(columnId, expression, type, descending, nullsFirst);
     }

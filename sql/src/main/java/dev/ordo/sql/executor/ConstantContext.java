@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The context of computations that cannot depend on a session, such as the folding of immutable functions. */
 public final class ConstantContext implements FunctionContext {
     public static final ConstantContext INSTANCE =
-            new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null, _ -> false);
+            new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null, _ -> false, Integer.MAX_VALUE);
 
     private static final SqlTimeZone OTHER_TIME_ZONE = SqlTimeZone.ofOffset(-43_020);
     private static final int MAX_VALUE_BYTES = 1 << 20;
@@ -28,13 +28,16 @@ public final class ConstantContext implements FunctionContext {
     private final @Nullable LongConsumer costAccount;
 
     private final Predicate<String> oldBehavior;
+    private final int clusterVersion;
 
     private ConstantContext(
             SqlTimeZone timeZone,
             @Nullable WorkBudget budget,
             long maxResultBytes,
             @Nullable LongConsumer costAccount,
-            Predicate<String> oldBehavior) {
+            Predicate<String> oldBehavior,
+            int clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.oldBehavior = oldBehavior;
         this.costAccount = costAccount;
         this.timeZone = timeZone;
@@ -50,14 +53,25 @@ public final class ConstantContext implements FunctionContext {
             WorkBudget budget,
             long allowedResultBytes,
             @Nullable LongConsumer costAccount,
-            Predicate<String> oldBehavior) {
+            Predicate<String> oldBehavior,
+            int clusterVersion) {
         return new ConstantContext(
-                SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, costAccount, oldBehavior);
+                SqlTimeZone.UTC,
+                budget,
+                allowedResultBytes + MAX_VALUE_BYTES,
+                costAccount,
+                oldBehavior,
+                clusterVersion);
     }
 
     /** A result that differs between this context and the returned one depends on the time zone. */
     public ConstantContext withOtherTimeZone() {
-        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount, oldBehavior);
+        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount, oldBehavior, clusterVersion);
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return clusterVersion;
     }
 
     @Override

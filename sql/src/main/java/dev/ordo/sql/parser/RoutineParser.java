@@ -19,6 +19,7 @@ final class RoutineParser {
     private final TokenStream tokens;
     private @Nullable String language;
     private @Nullable String body;
+    private boolean hasStandardBody;
     private String volatility = "volatile";
     private boolean isStrict;
     private boolean isSecurityDefiner;
@@ -81,6 +82,7 @@ final class RoutineParser {
                 returnsSet,
                 language,
                 body,
+                hasStandardBody,
                 volatility,
                 isStrict,
                 isSecurityDefiner,
@@ -139,10 +141,12 @@ final class RoutineParser {
         if (tokens.accept("as")) {
             body = tokens.expectString();
         } else if (tokens.accept("return")) {
+            hasStandardBody = true;
             body = "SELECT " + parser.parseSourceExpression().text();
             parser.expressions.resetParameterCount(); // $n denotes a parameter of the function, not of this statement.
             language = language == null ? "sql" : language;
         } else if (tokens.accept("begin", "atomic")) {
+            hasStandardBody = true;
             body = parseAtomicBody();
             language = language == null ? "sql" : language;
         } else if (tokens.accept("language")) {

@@ -289,7 +289,8 @@ final class Coercions {
                 binder.environment.isReplay()
                         ? cost -> binder.chargeSteps((int) (cost / PlanningLedger.STEP_COST))
                         : null,
-                binder::usesOldBehavior);
+                binder::usesOldBehavior,
+                binder.environment.getClusterVersion());
     }
 
     /** Accounts for value, which has been parsed from the literal text. */

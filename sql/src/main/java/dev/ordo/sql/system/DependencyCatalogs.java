@@ -4,6 +4,7 @@ import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
@@ -14,9 +15,10 @@ import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** pg_attrdef, and the part of pg_depend by which clients find serial columns and pg_dump orders a dump. */
+/** pg_attrdef, pg_rewrite, and the part of pg_depend by which clients find serial columns and pg_dump orders a dump. */
 final class DependencyCatalogs {
     /** Defaults have no oid in the catalog, so they are numbered from here within each version. */
     private static final int FIRST_DEFAULT_OID = 2_000_000_000;
@@ -28,7 +30,7 @@ final class DependencyCatalogs {
     private DependencyCatalogs() {}
 
     static List<SystemRelation> createAll() {
-        return List.of(createAttrdef(), createDepend());
+        return List.of(createAttrdef(), createRewrite(), createDepend());
     }
 
     private static List<DefaultEntry> listDefaults(Catalog catalog) {
@@ -54,6 +56,18 @@ final class DependencyCatalogs {
                 .build();
     }
 
+    /** The rule of each view has the view's oid. pg_dump defers the rule of a view that needs a primary key. */
+    private static SystemRelation createRewrite() {
+        return inPgCatalog(SystemOids.PG_REWRITE, "pg_rewrite", catalog -> catalog.getObjects(View.class))
+                .add("oid oid", view -> view.oid())
+                .addConstants("rulename name", "_RETURN")
+                .add("ev_class oid", view -> view.oid())
+                .addConstants("ev_type char", '1')
+                .addConstants("ev_enabled char", 'O')
+                .addConstants("is_instead bool", true)
+                .build();
+    }
+
     private static List<Dependency> listDependencies(Catalog catalog) {
         List<Dependency> dependencies = new ArrayList<>();
         for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
@@ -69,7 +83,25 @@ final class DependencyCatalogs {
                         .distinct()
                         .forEach(
                                 oid -> dependencies.add(new Dependency(SystemOids.PG_PROC, object.oid(), oid, 0, 'n')));
+                routine.parameters().stream()
+                        .map(Routine.Parameter::defaultValue)
+                        .filter(Objects::nonNull)
+                        .flatMap(value -> NameRewriter.findReferences(catalog, value).stream())
+                        .filter(referenced -> referenced.oid() != object.oid())
+                        .forEach(referenced -> dependencies.add(
+                                new Dependency(SystemOids.PG_PROC, object.oid(), referenced.oid(), 0, 'n')));
+            } else if (object instanceof Table table) {
+                for (CheckConstraint check : table.checks()) {
+                    for (SchemaObject referenced : NameRewriter.findReferences(catalog, check.condition())) {
+                        dependencies.add(
+                                new Dependency(SystemOids.PG_CONSTRAINT, check.oid(), referenced.oid(), 0, 'n'));
+                    }
+                }
             } else if (object instanceof View view) {
+                view.dependencies().stream()
+                        .filter(read -> catalog.findIndex(read.oid()) != null)
+                        .forEach(primaryKey -> dependencies.add(
+                                new Dependency(SystemOids.PG_REWRITE, object.oid(), primaryKey.oid(), 0, 'n')));
                 view.dependencies().stream()
                         .filter(read -> catalog.findObject(read.oid()) != null)
                         .forEach(read -> dependencies.add(
@@ -91,7 +123,9 @@ final class DependencyCatalogs {
                 .addConstants("objsubid int4", 0)
                 .add(
                         "refclassid oid",
-                        (catalog, dependency) -> SystemOids.getClassOid(catalog, dependency.referencedOid()))
+                        (catalog, dependency) -> dependency.classOid() == SystemOids.PG_REWRITE
+                                ? SystemOids.PG_CONSTRAINT
+                                : SystemOids.getClassOid(catalog, dependency.referencedOid()))
                 .add("refobjid oid", Dependency::referencedOid)
                 .add("refobjsubid int4", Dependency::referencedColumnId)
                 .add("deptype char", Dependency::kind)

@@ -88,10 +88,7 @@ final class EmptyCatalogs {
                         3541,
                         "pg_range",
                         "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
-                create(
-                        2618,
-                        "pg_rewrite",
-                        "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool"),
+                create(3592, "pg_shseclabel", "objoid oid, classoid oid, provider text, label text"),
                 create(2396, "pg_shdescription", "objoid oid, classoid oid, description text"),
                 create(3381, "pg_statistic_ext", """
                         oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4,

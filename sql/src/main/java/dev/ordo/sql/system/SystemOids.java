@@ -26,6 +26,7 @@ final class SystemOids {
     static final int PG_ATTRDEF = 2604;
     static final int PG_CONSTRAINT = 2606;
     static final int PG_NAMESPACE = 2615;
+    static final int PG_REWRITE = 2618;
     static final int PG_PUBLICATION = 6104;
     static final int PG_TRIGGER = 2620;
 

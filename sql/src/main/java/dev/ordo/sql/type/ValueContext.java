@@ -47,6 +47,11 @@ public interface ValueContext {
         return false;
     }
 
+    /** Returns the version that all sites implement. It gates new catalog fields and changes of the replayable subset. */
+    default int getClusterVersion() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Announces construct, which is outside the replayable subset. It ends a replay, and marks a first execution. */
     default void denyReplay(String construct) {}
 

@@ -1,0 +1,23 @@
+CREATE TABLE trips (id int PRIMARY KEY, name text, currency char(3) DEFAULT 'EUR', countries char(2)[] DEFAULT '{DE,FR}');
+CREATE TABLE bookings (id serial PRIMARY KEY, trip_id int REFERENCES trips, root_id bigint);
+ALTER TABLE bookings ALTER root_id SET DEFAULT currval('bookings_id_seq');
+INSERT INTO trips VALUES (1, 'north');
+CREATE VIEW occupancy AS SELECT t.id, t.name, count(b.id) FROM trips t LEFT JOIN bookings b ON b.trip_id = t.id GROUP BY t.id;
+CREATE VIEW empty_trips AS SELECT name FROM occupancy WHERE count = 0;
+
+CREATE FUNCTION trim_email(t text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(t);
+CREATE FUNCTION is_email(t text) RETURNS bool LANGUAGE sql IMMUTABLE RETURN trim_email(t) LIKE '%@%';
+CREATE TABLE customers (id int PRIMARY KEY, email text CHECK (is_email(email)));
+CREATE INDEX ON customers (is_email(email));
+INSERT INTO customers VALUES (1, 'a@example.com');
+CREATE FUNCTION book_trip(trip_name text) RETURNS bigint LANGUAGE sql BEGIN ATOMIC
+    UPDATE trips SET name = trips.name WHERE name = trip_name;
+    WITH customers AS (SELECT id FROM trips WHERE name = trip_name)
+    INSERT INTO bookings (trip_id) SELECT id FROM customers RETURNING root_id;
+END;
+
+CREATE FUNCTION get_base_fare() RETURNS int LANGUAGE sql AS 'SELECT 100';
+CREATE FUNCTION compute_fare(base int DEFAULT get_base_fare()) RETURNS int LANGUAGE sql AS 'SELECT base';
+
+CREATE FUNCTION get_trip(trip_id int) RETURNS trips LANGUAGE sql STABLE AS 'SELECT * FROM public.trips WHERE id = trip_id';
+CREATE TABLE alerts (trip_id int CHECK ((get_trip(trip_id)).name <> 'closed'));
