@@ -32,6 +32,9 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called when a recorded cursor is closed, with the range that it consumed. */
     protected void recordRange(byte[] start, byte[] end, long rowCount) {}
 
+    /** Called with the size of each stored row that a recorded cursor returns. */
+    protected void recordScannedRow(byte[] key, int byteCount) {}
+
     /**
      * Called with the size of each stored value that is read. It may throw. Unrecorded reads are left out, because those
      * of the catalog depend on the site's cache.
@@ -246,6 +249,10 @@ public class BufferedTransaction implements KeyValueTransaction {
                 if (visibleValue != null) {
                     if (isRecorded) {
                         checkValueRead(visibleValue.length);
+                        if (isStored) {
+                            recordScannedRow(
+                                    key, ownWrite == null ? visibleValue.length : storedRows.getValue().length);
+                        }
                     }
                     value = visibleValue;
                     return true;

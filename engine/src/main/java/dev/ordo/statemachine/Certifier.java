@@ -48,7 +48,11 @@ final class Certifier {
     /** As {@link #findChangedRead}, for reads in key order. A bulk insert into an empty range costs one seek. */
     @Nullable
     Read findChangedSortedRead(List<Read> reads, long snapshotSeqno) {
-        if (!reads.isEmpty() && reads.stream().allMatch(read -> read.kind() == Read.Kind.ABSENT)) {
+        // Between two tables or indexes there may be any number of deleted rows.
+        if (!reads.isEmpty()
+                && TableWatches.getStorageId(reads.getFirst().key())
+                        == TableWatches.getStorageId(reads.getLast().key())
+                && reads.stream().allMatch(read -> read.kind() == Read.Kind.ABSENT)) {
             byte[] lastKey = reads.getLast().key();
             byte[] end = Arrays.copyOf(lastKey, lastKey.length + 1);
             try (Cursor rows = state.scan(reads.getFirst().key(), end, false, ReadMode.BLOCKING)) {

@@ -85,11 +85,7 @@ public final class IndexCatchUp {
                 Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
                 keys.addAll(loggedKeys);
                 keys.addAll(build.changedKeys());
-                String ownerName = catalog.getRole(
-                                catalog.getTable(table.oid()).header().ownerOid())
-                        .name();
-                context.beginStatement(StatementDefinition.Fields.ofRole(ownerName), new long[0]);
-                addRows(new ChangedRows(new NewMembers(sqlEngine, table, currentEntries, context), keys));
+                addRows(new ChangedRows(bindMembers(sqlEngine, catalog, table, currentEntries, context), keys));
             }
             if (hasUniqueEntries || !deletedRowKeys.isEmpty()) {
                 sentWrites.forEach(write -> {
@@ -105,6 +101,16 @@ public final class IndexCatchUp {
         } catch (RuntimeException e) {
             return Replayer.handleExecutorFailure(e);
         }
+    }
+
+    /** Plans the checks and the index entries of table as its owner in catalog, which is that of transaction. */
+    static NewMembers bindMembers(
+            SqlEngine sqlEngine, Catalog catalog, Table table, BufferedTransaction transaction, ReplayContext context) {
+        String ownerName = catalog.getRole(
+                        catalog.getTable(table.oid()).header().ownerOid())
+                .name();
+        context.beginStatement(StatementDefinition.Fields.ofRole(ownerName), new long[0]);
+        return new NewMembers(sqlEngine, table, transaction, context);
     }
 
     private void addRows(ChangedRows changed) {

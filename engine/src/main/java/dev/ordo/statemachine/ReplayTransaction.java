@@ -2,6 +2,7 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import java.util.Arrays;
@@ -34,6 +35,8 @@ final class ReplayTransaction extends BufferedTransaction {
     private final StoreReader state;
     private @Nullable Step step;
     private @Nullable Set<byte[]> residentKeys;
+    private int stepIndex;
+    private @Nullable ReplayClaims claims;
     private int readCount;
     private long readByteCount;
     private boolean isEnded;
@@ -45,8 +48,31 @@ final class ReplayTransaction extends BufferedTransaction {
         this.state = state;
     }
 
-    void beginStep(Step replayedStep) {
-        step = replayedStep;
+    void beginStep(int replayedStepIndex) {
+        stepIndex = replayedStepIndex;
+        step = commit.steps().get(stepIndex);
+        claims = null;
+    }
+
+    @Override
+    public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
+        if (context.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION || isWritten(rowKey)) {
+            return ClaimResult.CLAIMED;
+        }
+        if (claims == null) {
+            claims = new ReplayClaims(
+                    commit.steps(),
+                    stepIndex,
+                    key -> Read.ofKey(Read.Kind.VALUE, key).isUnchanged(state, commit.snapshotSeqno(), getReadMode()));
+        }
+        return claims.tryClaim(rowKey) ? ClaimResult.CLAIMED : ClaimResult.CONTENDED;
+    }
+
+    @Override
+    public void reportEndOfCandidates() {
+        if (claims != null) {
+            claims.checkNoRowSkipped();
+        }
     }
 
     /** Closes the cursors that a failed statement has left open, without a charge that could throw. */

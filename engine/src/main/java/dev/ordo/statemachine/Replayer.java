@@ -235,7 +235,7 @@ public final class Replayer {
                 }
                 int firstWriteIndex = transaction.getWriteCount();
                 if (transaction instanceof ReplayTransaction replayed) {
-                    replayed.beginStep(step);
+                    replayed.beginStep(index);
                 }
                 results[index] = executeStep(invocation);
                 if (index + 1 < steps.size()) {

@@ -36,14 +36,15 @@ public final class RequestTable {
         return new ByteWriter().writeString(userName).writeBytes(id).toByteArray();
     }
 
-    /** Returns the error for a transaction with requestKey if that id has a final outcome in state, else null. */
-    public static @Nullable SqlException findRefusal(StoreReader state, byte[] requestKey, ReadMode mode) {
-        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, mode);
+    /** Returns the error for a transaction with requestKey if that id got a final outcome by lastSeqno, else null. */
+    public static @Nullable SqlException findRefusal(
+            StoreReader state, byte[] requestKey, long lastSeqno, ReadMode mode) {
+        return findRefusal(state, ClusterRecord.read(state, mode), requestKey, lastSeqno, mode);
     }
 
     static @Nullable SqlException findRefusal(StoreReader state, ClusterRecord record, Message.Commit commit) {
         for (byte[] requestKey : getRequestKeys(commit)) {
-            SqlException refusal = findRefusal(state, record, requestKey, ReadMode.BLOCKING);
+            SqlException refusal = findRefusal(state, record, requestKey, Long.MAX_VALUE, ReadMode.BLOCKING);
             if (refusal != null) {
                 return refusal;
             }
@@ -52,9 +53,9 @@ public final class RequestTable {
     }
 
     private static @Nullable SqlException findRefusal(
-            StoreReader state, ClusterRecord record, byte[] requestKey, ReadMode mode) {
+            StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno, ReadMode mode) {
         VersionedValue row = findRow(state, record, requestKey, mode);
-        if (row == null) {
+        if (row == null || row.seqno() > lastSeqno) {
             return null;
         }
         return row.value()[0] == COMMITTED[0]
@@ -67,10 +68,10 @@ public final class RequestTable {
                         .withHint("Retry with a new request id.");
     }
 
-    /** Returns whether state still has the row of a commit with requestKey. */
-    public static boolean isCommitted(StoreReader state, ClusterRecord record, byte[] requestKey) {
+    /** Returns whether state still has the row of a commit with requestKey, at lastSeqno or earlier. */
+    public static boolean isCommitted(StoreReader state, ClusterRecord record, byte[] requestKey, long lastSeqno) {
         VersionedValue row = findRow(state, record, requestKey, ReadMode.BLOCKING);
-        return row != null && row.value()[0] == COMMITTED[0];
+        return row != null && row.seqno() <= lastSeqno && row.value()[0] == COMMITTED[0];
     }
 
     /** Returns whether requestKey may have committed so long ago that its row is gone. */

@@ -14,6 +14,7 @@ final class SystemKeys {
     static final char STREAM_PART = 'J';
     static final char STREAM_TABLE = 'K';
     static final char ADVISORY_LOCK = 'L';
+    static final char FORMER_ROLE_NAME = 'N';
     static final char REPLICA = 'P';
     static final char REQUEST = 'R';
     static final char REWRITE_MARKER = 'T';

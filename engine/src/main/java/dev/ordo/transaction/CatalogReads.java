@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.CatalogDependencies;
 import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
 import dev.ordo.statemachine.TableWatches;
@@ -51,6 +52,8 @@ final class CatalogReads {
     void invalidateDependents() {
         transaction.setReadMode(ReadMode.BLOCKING);
         transaction.setWriteForbidden(false);
+        FormerRoleNames.recordChanges(
+                transaction.loadCommittedCatalog(), site.catalogStore.load(transaction), transaction);
         CatalogDependencies.invalidateDependents(
                 transaction.loadCommittedCatalog(),
                 site.catalogStore.load(transaction),

@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import com.google.common.collect.Comparators;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.PreparedSql;
@@ -13,11 +14,14 @@ import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.StatementDefinition;
 import dev.ordo.statemachine.StatementDictionary;
 import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -99,9 +103,19 @@ final class CommitEncoder {
         return new Step(
                 null,
                 dropRepeatedReads(reads),
-                keepsWriteOrder
-                        ? transaction.getWrites(0, transaction.getWriteCount())
-                        : PublishedWrites.listWrites(transaction));
+                keepsWriteOrder ? transaction.getWrites(0, transaction.getWriteCount()) : listNetWrites(transaction));
+    }
+
+    /** Omits the deletions of storage that the transaction itself has allocated, of which no site has a row. */
+    private static List<Write> listNetWrites(RecordingTransaction transaction) {
+        List<Write> writes = new ArrayList<>(PublishedWrites.listWrites(transaction));
+        if (transaction.hasStructuralWrites()) {
+            int firstNewStorageId =
+                    transaction.loadCommittedCatalog().getVersion().nextStorageId();
+            writes.removeIf(
+                    write -> write.end() != null && TableWatches.getStorageId(write.key()) >= firstNewStorageId);
+        }
+        return writes;
     }
 
     /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */
@@ -126,11 +140,16 @@ final class CommitEncoder {
         }
     }
 
-    /** Drops each read that equals the one before it. */
+    /** Drops each read that equals an earlier one, unless it has the candidates for replay. */
     private static List<Read> dropRepeatedReads(List<Read> reads) {
         List<Read> distinct = new ArrayList<>(reads.size());
+        boolean isSorted = Comparators.isInOrder(reads, READ_ORDER);
+        Set<Read> earlierReads = new TreeSet<>(READ_ORDER);
         for (Read read : reads) {
-            if (distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0) {
+            boolean isNew = isSorted
+                    ? distinct.isEmpty() || READ_ORDER.compare(distinct.getLast(), read) != 0
+                    : earlierReads.add(read);
+            if (isNew || read.candidateKeys() != null) {
                 distinct.add(read);
             }
         }

@@ -6,7 +6,6 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.EscrowCapture;
-import dev.ordo.statemachine.Read;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,20 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tracks the escrow values that a transaction has returned to its client, and captures its later writes of them. */
 final class EscrowReads {
-    /**
-     * A result column that copies an escrow column.
-     *
-     * @param reads the reads of its statement, or null if they do not identify the rows
-     */
-    private record Exposure(
-            int stepIndex,
-            int resultIndex,
-            EscrowWrites.ColumnId column,
-            @Nullable List<Read> reads) {
-        boolean coversRow(byte[] rowKey) {
-            return reads == null || reads.stream().anyMatch(read -> read.coversKey(rowKey));
-        }
-    }
+    /** A result column that copies an escrow column of rows. */
+    private record Exposure(int stepIndex, int resultIndex, EscrowWrites.ColumnId column, ReturnedRows rows) {}
 
     private final RecordingTransaction transaction;
     private final List<Exposure> exposures = new ArrayList<>();
@@ -102,19 +89,11 @@ final class EscrowReads {
                 int columnId = columns.get(index).columnId();
                 if (catalog.findObject(columns.get(index).tableOid()) instanceof Table table
                         && isEscrow(table, columnId)) {
-                    int readStart = examinedStepCount == 0
-                            ? 0
-                            : steps.get(examinedStepCount - 1).readEnd();
-                    boolean areRowsKnown = !step.hasUnrecordedReads()
-                            && table.indexes().stream()
-                                    .noneMatch(each -> each.getColumnIds().contains(columnId));
                     exposures.add(new Exposure(
                             examinedStepCount,
                             index,
                             new EscrowWrites.ColumnId(table.oid(), columnId),
-                            areRowsKnown
-                                    ? List.copyOf(transaction.getReads().subList(readStart, step.readEnd()))
-                                    : null));
+                            new ReturnedRows(transaction, table, examinedStepCount, captured, index)));
                 }
             }
         }
@@ -148,12 +127,19 @@ final class EscrowReads {
             if (!transaction.isReplayable()) {
                 return;
             }
-            Predicate<Exposure> isOfRow = exposure -> exposure.column().equals(column) && exposure.coversRow(rowKey);
+            Predicate<Exposure> isOfRow = exposure -> exposure.column().equals(column)
+                    && exposure.rows().getStatus(rowKey) != ReturnedRows.Status.NOT_RETURNED;
             // The client cannot have computed newValue from a result that is still held, so that one is certified.
             exposures.removeIf(isOfRow.and(exposure -> exposure.stepIndex() >= transaction.getReceivedStepCount()));
+            // If the client may or may not have seen the row, the change has no new value, so replay requires the old
+            // one.
+            boolean isReturned = exposures.stream()
+                    .anyMatch(exposure -> exposure.column().equals(column)
+                            && exposure.rows().getStatus(rowKey) == ReturnedRows.Status.RETURNED);
             changes.add(
                     exposures.stream().anyMatch(isOfRow)
-                            ? new EscrowWrites.Change(rowKey, column.columnId(), true, oldValue, newValue)
+                            ? new EscrowWrites.Change(
+                                    rowKey, column.columnId(), true, oldValue, isReturned ? newValue : null)
                             : new EscrowWrites.Change(rowKey, column.columnId(), false, null, null));
         }
     }

@@ -5,6 +5,7 @@ import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.RowFilter;
 import dev.ordo.statemachine.Invocation;
+import dev.ordo.statemachine.PredicatePlanning;
 import dev.ordo.statemachine.PredicateRead;
 import dev.ordo.statemachine.PredicateValidator;
 import dev.ordo.statemachine.Read;
@@ -116,6 +117,7 @@ final class FilteredScans {
         List<ScanStep> selected =
                 scanSteps.stream().filter(this::needsPredicate).toList();
         scanSteps.clear();
+        PredicatePlanning planning = transaction.memberScans.planMembers(transactionTimestamp);
         for (ScanStep step : selected) {
             Invocation invocation = CommitEncoder.createPredicateInvocation(step.statement());
             PredicateValidator.Result result = invocation == null
@@ -131,7 +133,7 @@ final class FilteredScans {
                                     step.scan().range(),
                                     step.scan().definition(),
                                     transaction.isReplayable() ? MIN_ROW_COUNT : MAX_SINGLE_KEY_COUNT);
-            if (result != null) {
+            if (result != null && planning.tryPlanPredicate(result.predicate())) {
                 transaction.replaceReads(step.stepIndex(), step.scan().readIndexes(), result.matchedRanges());
                 predicates.add(result.predicate());
                 predicateScans.add(step.scan());

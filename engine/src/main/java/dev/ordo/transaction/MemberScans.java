@@ -13,6 +13,7 @@ import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.IndexCatchUp;
 import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.PredicatePlanning;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's scans that only build an index or validate a constraint. They leave the read set, and the commit checks and
@@ -37,6 +39,9 @@ import java.util.function.Predicate;
  */
 final class MemberScans {
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
+
+    /** The scans of the tables whose definitions exceed this total are certified. */
+    private static final int MAX_DEFINITION_BYTES = 256 << 10;
 
     /** The reads in {@code [readStart, readEnd)}: the absent keys of a new unique index, and the table. */
     private record Scan(int memberOid, int readStart, int readEnd, int writeCount) {
@@ -50,6 +55,7 @@ final class MemberScans {
     private final SiteServices site;
     private final RecordingTransaction transaction;
     private final Map<Integer, List<Scan>> scansByTableOid = new TreeMap<>();
+    private @Nullable List<Table> exemptTables;
 
     MemberScans(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
@@ -132,10 +138,9 @@ final class MemberScans {
             try (Snapshot latest = site.store.acquireSnapshot()) {
                 IndexBuild build =
                         new IndexBuild(CatalogCodec.encode(table), latest.getSeqno(), listChangedKeys(table, latest));
-                byteCount += build.table().length
-                        + build.changedKeys().stream()
-                                .mapToLong(key -> key.length)
-                                .sum();
+                byteCount += build.changedKeys().stream()
+                        .mapToLong(key -> key.length)
+                        .sum();
                 if (build.changedKeys().size() > IndexCatchUp.MAX_ENTRY_COUNT || byteCount > MAX_MESSAGE_BYTES) {
                     throw new SqlException(
                                     SqlState.SERIALIZATION_FAILURE,
@@ -155,10 +160,27 @@ final class MemberScans {
                 .toList();
     }
 
+    /** Returns the planning of the index builds, whose budget the predicate reads share. */
+    PredicatePlanning planMembers(long transactionTimestamp) {
+        PredicatePlanning planning = createPlanning(transactionTimestamp);
+        listIndexedTables().forEach(table -> planning.tryPlanMembers(CatalogCodec.encode(table)));
+        return planning;
+    }
+
+    private PredicatePlanning createPlanning(long transactionTimestamp) {
+        return new PredicatePlanning(
+                site.sqlEngine, transaction.getSnapshot(), transactionTimestamp, site.stateMachine.getClusterVersion());
+    }
+
+    /** Call it only at COMMIT. The first result stays, since only those tables are watched. */
     private List<Table> listExemptTables() {
-        if (isEmpty()) {
-            return List.of();
+        if (exemptTables == null) {
+            exemptTables = isEmpty() ? List.of() : selectExemptTables(createPlanning(0));
         }
+        return exemptTables;
+    }
+
+    private List<Table> selectExemptTables(PredicatePlanning planning) {
         Catalog before = transaction.loadCommittedCatalog();
         transaction.setReadMode(ReadMode.BLOCKING);
         Catalog after = loadCurrentCatalog();
@@ -195,7 +217,19 @@ final class MemberScans {
                 tables.add(table);
             }
         });
-        return tables;
+        List<Table> plannedTables = new ArrayList<>();
+        long byteCount = 0;
+        for (Table table : tables) {
+            if (!NewMembers.isEmpty(table)) {
+                byte[] definition = CatalogCodec.encode(table);
+                if (byteCount + definition.length > MAX_DEFINITION_BYTES || !planning.tryPlanMembers(definition)) {
+                    continue;
+                }
+                byteCount += definition.length;
+            }
+            plannedTables.add(table);
+        }
+        return plannedTables;
     }
 
     private Catalog loadCurrentCatalog() {

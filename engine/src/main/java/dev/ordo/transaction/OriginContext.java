@@ -12,7 +12,6 @@ import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Sequence;
-import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -71,6 +70,7 @@ final class OriginContext implements ExecutionContext {
     private final ClientContext client;
     private final long transactionTimestamp;
     final LockVisibility lockVisibility;
+    final RequestIdCheck requestIdCheck;
     private @Nullable DeferredConstraints deferredConstraints;
     private DeferredConstraints.Modes modesBeforeStatement = DeferredConstraints.Modes.INITIAL;
 
@@ -113,6 +113,7 @@ final class OriginContext implements ExecutionContext {
         this.connection = connection;
         this.client = connection.client;
         this.transactionTimestamp = readClock();
+        this.requestIdCheck = new RequestIdCheck(connection);
         this.lockVisibility = new LockVisibility(connection.site);
     }
 
@@ -217,6 +218,8 @@ final class OriginContext implements ExecutionContext {
             replayObstacle = "it exceeds maxRowCount=" + Replayer.MAX_ROW_COUNT;
         } else if (getClusterVersion() < StatementDefinition.getMinClusterVersion(getIntervalStyle(), getDateOrder())) {
             replayObstacle = "not all sites support its DateStyle or IntervalStyle";
+        } else if (transaction instanceof RecordingTransaction recording && !recording.canReplayClaims()) {
+            replayObstacle = "its SKIP LOCKED has skipped claimed rows";
         } else if (StatementTexts.mayHoldPassword(statement)) {
             // A block that skips its CREATE ROLE changes no catalog, but its text must not enter the log either.
             replayObstacle = "it may contain a password";
@@ -389,8 +392,10 @@ final class OriginContext implements ExecutionContext {
         }
         recording.catalogReads.addSequence(sequence.oid());
         long value;
-        if (recording.hasStructuralWrites() && !isInSnapshot(sequence, recording)) {
-            value = SequenceStore.reserve(recording, sequence, 1).firstValue();
+        Sequence committed = recording.hasStructuralWrites() ? findInSnapshot(sequence, recording) : sequence;
+        if (committed == null || committed.generation() != sequence.generation()) {
+            requireWorker(); // An attempt that is undone would leave a gap.
+            value = recording.privateSequences.nextValue(sequence, committed);
         } else {
             long tag = CapturedValues.getSequenceTag(sequence);
             ArrayDeque<Long> unused = unusedSequenceValues == null ? null : unusedSequenceValues.get(tag);
@@ -400,7 +405,7 @@ final class OriginContext implements ExecutionContext {
                             ? unused.removeFirst()
                             : connection.site.sequences.nextValue(sequence, recording.getReadMode()));
         }
-        if (replayObstacle == null && recording.isReplayable()) {
+        if (recording.isReplayable()) {
             recording.sequenceDraws.recordDraw(recording.getStepCount(), sequence.oid(), value, connection);
         }
         connection.currentSequenceValues.put(sequence.oid(), value);
@@ -408,11 +413,11 @@ final class OriginContext implements ExecutionContext {
         return value;
     }
 
-    /** Returns false for a sequence that this transaction has created or reset, whose counter only it can see. */
-    private boolean isInSnapshot(Sequence sequence, RecordingTransaction recording) {
+    private @Nullable Sequence findInSnapshot(Sequence sequence, RecordingTransaction recording) {
         BufferedTransaction committed = new BufferedTransaction(recording.getSnapshot(), recording.getReadMode());
         return connection.site.catalogStore.load(committed).findObject(sequence.oid()) instanceof Sequence stored
-                && stored.generation() == sequence.generation();
+                ? stored
+                : null;
     }
 
     @Override

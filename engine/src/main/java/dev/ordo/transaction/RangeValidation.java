@@ -38,7 +38,7 @@ final class RangeValidation {
     RangeValidation(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
         this.snapshotSeqno = transaction.getSnapshotSeqno();
-        Map<Integer, Long> rowCounts = new TreeMap<>();
+        Map<Integer, Long> rowCounts = new TreeMap<>(transaction.getExtraScanCosts());
         for (Read read : transaction.getReads()) {
             if (read.kind() == Read.Kind.RANGE) {
                 rowCounts.merge(TableWatches.getStorageId(read.key()), read.rowCount(), Long::sum);
@@ -59,7 +59,11 @@ final class RangeValidation {
     }
 
     static boolean isNeeded(SiteServices site, RecordingTransaction transaction) {
-        return (transaction.getRangeRowCount() > MAX_SCANNED_ROW_COUNT
+        long rowCount = transaction.getRangeRowCount();
+        for (long extraCost : transaction.getExtraScanCosts().values()) {
+            rowCount += extraCost;
+        }
+        return (rowCount > MAX_SCANNED_ROW_COUNT
                         || !transaction.memberScans.isEmpty()
                         || !transaction.filteredScans.listStorageIds().isEmpty())
                 && transaction.isRecording()

@@ -7,10 +7,12 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
 import dev.ordo.sql.keyspace.RowFilter;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -18,7 +20,9 @@ import dev.ordo.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +60,9 @@ final class RecordingTransaction extends BufferedTransaction {
     private static final int RESERVATION_BYTES = 256 << 10;
     private static final byte CATALOG_PREFIX = 1;
 
+    /** Scanning this many bytes of a large row counts as scanning another row. */
+    private static final int BYTES_PER_SCANNED_ROW = 2048;
+
     /** The end of one statement's reads and writes, and either its inputs or what prevents its replay. */
     record StepEnd(
             int readEnd,
@@ -68,6 +75,7 @@ final class RecordingTransaction extends BufferedTransaction {
     final CatalogReads catalogReads;
     final MemberScans memberScans;
     final FilteredScans filteredScans;
+    final PrivateSequences privateSequences;
     final ConflictReport conflictReport = new ConflictReport(this);
 
     /** What {@link HeapLimit} counts for its commit. */
@@ -98,6 +106,9 @@ final class RecordingTransaction extends BufferedTransaction {
     private int largestValueBytes;
     private long readByteCount;
     private long rangeRowCount;
+
+    private final Map<Integer, Long> extraScanCosts = new HashMap<>();
+
     private long reservedByteCount;
 
     /** Why the read set was given up. The transaction can still read, but not commit a write. */
@@ -111,6 +122,8 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean hasUnrecordedReads;
     private long rejectedRowCount;
     private boolean hasOutdatedCandidates;
+    private boolean hasSkippedRows;
+    private boolean hasExhaustedCandidates;
 
     /** Takes over snapshot, and reads it through reader. */
     RecordingTransaction(
@@ -121,6 +134,7 @@ final class RecordingTransaction extends BufferedTransaction {
         this.catalogReads = new CatalogReads(site, this);
         this.memberScans = new MemberScans(site, this);
         this.filteredScans = new FilteredScans(site, this);
+        this.privateSequences = new PrivateSequences(site, this);
         this.snapshot = snapshot;
         this.snapshotSeqno = snapshot.getSeqno();
         this.isAlwaysReadOnly = isAlwaysReadOnly;
@@ -283,6 +297,8 @@ final class RecordingTransaction extends BufferedTransaction {
         rejectedRowCount = 0;
         filteredScans.beginStatement();
         hasOutdatedCandidates = false;
+        hasSkippedRows = false;
+        hasExhaustedCandidates = false;
     }
 
     void closeStatementCursors() {
@@ -343,6 +359,7 @@ final class RecordingTransaction extends BufferedTransaction {
         rollbackToSavepoint(stepCount == 0 ? 0 : steps.get(stepCount - 1).writeEnd());
         steps.subList(stepCount, steps.size()).clear();
         escrowReads.rollbackToStep(stepCount);
+        sequenceDraws.rollbackToStep(stepCount);
         filteredScans.rollbackToStep(stepCount);
         receivedStepCount = Math.min(receivedStepCount, stepCount);
         endStep(null, "it was rolled back to a savepoint");
@@ -374,7 +391,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     @Override
     public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
-        hasUnrecordedReads = true;
+        hasUnrecordedReads |= start[0] != CATALOG_PREFIX;
         return super.scanUnrecorded(start, end, reverse);
     }
 
@@ -423,6 +440,7 @@ final class RecordingTransaction extends BufferedTransaction {
             return ClaimResult.CLAIMED;
         }
         ClaimResult result = site.intents.tryClaim(rowKey, this, allowDeferral);
+        hasSkippedRows |= result == ClaimResult.CONTENDED;
         if (result == ClaimResult.CLAIMED) {
             claimedKeys.add(rowKey);
             // A claim ends only after its commit is published, so the latest state shows any that this snapshot missed.
@@ -436,6 +454,18 @@ final class RecordingTransaction extends BufferedTransaction {
             recordRead(Read.Kind.CLAIM, rowKey);
         }
         return result;
+    }
+
+    @Override
+    public void reportEndOfCandidates() {
+        hasExhaustedCandidates = true;
+    }
+
+    /** Returns whether replay can skip the rows that SKIP LOCKED has skipped in the current statement. */
+    boolean canReplayClaims() {
+        return !hasSkippedRows
+                || (!hasExhaustedCandidates
+                        && site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION);
     }
 
     private boolean hasChanged(byte[] rowKey) {
@@ -456,14 +486,34 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRange(byte[] start, byte[] end, long rowCount) {
         hasReadRows |= start[0] != CATALOG_PREFIX;
+        if (rowCount == 0) {
+            addScanCost(start, 1);
+        }
         if (isRecording) {
             addRead(new Read(Read.Kind.RANGE, start, end, rowCount).truncateKeys());
         }
     }
 
     @Override
+    protected void recordScannedRow(byte[] key, int byteCount) {
+        if (byteCount >= BYTES_PER_SCANNED_ROW) {
+            addScanCost(key, byteCount / BYTES_PER_SCANNED_ROW);
+        }
+    }
+
+    private void addScanCost(byte[] key, long rowCount) {
+        extraScanCosts.merge(TableWatches.getStorageId(key), rowCount, Long::sum);
+    }
+
+    /** Returns, by storage id, what certification would spend on large rows and on empty ranges, in small rows. */
+    Map<Integer, Long> getExtraScanCosts() {
+        return extraScanCosts;
+    }
+
+    @Override
     protected void handleRollback(int writeCount) {
         memberScans.removeScansSince(writeCount);
+        privateSequences.restoreCounters();
     }
 
     @Override

@@ -8,7 +8,9 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.FormerRoleNames;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.statemachine.RequestTable;
@@ -27,6 +29,9 @@ final class RequestResolver {
     private final ClientContext client;
     private final Attachments.LocalClient requester;
     private final long deadlineNanos;
+
+    /** The roles whose ids {@link #resolve} has examined. */
+    private List<Role> coveredRoles = List.of();
 
     RequestResolver(Connection connection) {
         this.site = connection.site;
@@ -51,15 +56,29 @@ final class RequestResolver {
      * @param maxAgeSeconds the caller's upper bound on the time since the id's first use
      */
     CompletableFuture<Boolean> resolve(String requestId, long maxAgeSeconds) {
-        List<byte[]> requestKeys = listRequestKeys(requestId);
+        List<byte[]> requestKeys;
         try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            Catalog catalog = site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+            coveredRoles = listCoveredRoles(catalog);
+            requestKeys = listRequestKeys(requestId);
+            List<FormerRoleNames.FormerName> formerNames = listFormerNames(snapshot, catalog);
             ClusterRecord record = ClusterRecord.read(snapshot, ReadMode.BLOCKING);
-            if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key))) {
+            if (requestKeys.stream().anyMatch(key -> RequestTable.isCommitted(snapshot, record, key, Long.MAX_VALUE))
+                    || formerNames.stream()
+                            .anyMatch(former -> RequestTable.isCommitted(
+                                    snapshot,
+                                    record,
+                                    RequestTable.createRequestKey(former.name(), requestId),
+                                    former.lastSeqno()))) {
                 return confirmCommit();
             }
             long retainedSeconds = RequestTable.getRetainedSeconds(snapshot, record);
             if (maxAgeSeconds >= retainedSeconds
-                    && requestKeys.stream().anyMatch(key -> RequestTable.mayHaveExpired(snapshot, record, key))) {
+                    && Stream.concat(
+                                    requestKeys.stream(),
+                                    formerNames.stream()
+                                            .map(former -> RequestTable.createRequestKey(former.name(), requestId)))
+                            .anyMatch(key -> RequestTable.mayHaveExpired(snapshot, record, key))) {
                 throw new SqlException(
                                 SqlState.REQUEST_EXPIRED,
                                 "the outcome of this request id is not known: it may have committed over retentionSeconds=%d ago"
@@ -109,12 +128,32 @@ final class RequestResolver {
         return result;
     }
 
+    /** Returns whether a resolution must be repeated, because roles have changed while it was in flight. It may block. */
+    boolean haveRolesChanged() {
+        return !coveredRoles.equals(listCoveredRoles(site.readLatest(ReadMode.BLOCKING, site.catalogStore::load)));
+    }
+
+    private Role getCallerRole(Catalog catalog) {
+        return catalog.getRole(client.getRoleName());
+    }
+
+    private List<Role> listCoveredRoles(Catalog catalog) {
+        AccessControl access = new AccessControl(catalog, getCallerRole(catalog));
+        return catalog.getObjects(Role.class).stream()
+                .filter(role -> access.canActAs(role.oid()) || role.name().equals(client.getUserName()))
+                .toList();
+    }
+
+    private List<FormerRoleNames.FormerName> listFormerNames(Snapshot snapshot, Catalog catalog) {
+        return getCallerRole(catalog).isSuperuser()
+                ? FormerRoleNames.listAllNames(snapshot)
+                : coveredRoles.stream()
+                        .flatMap(role -> FormerRoleNames.listNames(snapshot, role.oid(), ReadMode.BLOCKING).stream())
+                        .toList();
+    }
+
     private List<byte[]> listRequestKeys(String requestId) {
-        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
-        AccessControl access = new AccessControl(catalog, catalog.getRole(client.getRoleName()));
-        Stream<String> roleNames = catalog.getObjects(Role.class).stream()
-                .filter(role -> access.canActAs(role.oid()))
-                .map(Role::name);
+        Stream<String> roleNames = coveredRoles.stream().map(Role::name);
         return Stream.concat(Stream.of(client.getUserName()), roleNames)
                 .distinct()
                 .map(name -> RequestTable.createRequestKey(name, requestId))

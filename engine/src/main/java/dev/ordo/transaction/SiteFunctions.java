@@ -252,7 +252,10 @@ final class SiteFunctions {
         RequestResolver resolver = new RequestResolver(connection);
         Futures.getResult(resolver.awaitLease());
         long maxAgeSeconds = arguments.length == 1 ? Long.MAX_VALUE : (Long) arguments[1];
-        return Futures.getResult(resolver.resolve((String) arguments[0], maxAgeSeconds)) ? "committed" : "aborted";
+        if (Futures.getResult(resolver.resolve((String) arguments[0], maxAgeSeconds))) {
+            return "committed";
+        }
+        return resolver.haveRolesChanged() ? resolveRequest(arguments, connection) : "aborted";
     }
 
     private static Outcome apply(Message message, Connection connection) {

@@ -57,6 +57,10 @@ public final class Transaction {
     private @Nullable SnapshotAdvance advance;
     private boolean hasRequestedWatches;
     private boolean hasSavepoints;
+    private boolean isExecutionFinished;
+
+    /** The error of {@link #finishExecution}, which becomes that of the commit. */
+    private @Nullable SqlException finishFailure;
 
     /** Null unless the transaction is one statement that can run again. */
     private @Nullable StatementRetry retry;
@@ -70,9 +74,6 @@ public final class Transaction {
     private boolean hasRunUpdate;
 
     private boolean expectsUpdate;
-
-    /** The request id that the snapshot showed to be unused. */
-    private @Nullable String checkedRequestId;
 
     Transaction(Connection connection, TransactionOptions options) {
         this.connection = connection;
@@ -382,8 +383,9 @@ public final class Transaction {
      * transaction has read large ranges. The future never fails.
      */
     public CompletableFuture<Void> prepareCommit(ReadMode mode) {
+        finishExecution(mode);
         RecordingTransaction current = recording;
-        if (current == null || !needsOrder() || !RangeValidation.isNeeded(site, current)) {
+        if (current == null || finishFailure != null || !needsOrder() || !RangeValidation.isNeeded(site, current)) {
             return Futures.DONE;
         }
         if (mode == ReadMode.NON_BLOCKING) {
@@ -402,16 +404,10 @@ public final class Transaction {
      * a {@link SqlException}. After success, see {@link QueryResult#getReplayedResult} for the held results.
      */
     public CompletableFuture<Long> commit(ReadMode mode) {
-        if (recording != null && hasWrites() && executor.needsReexecution(recording, mode)) {
-            if (mode == ReadMode.NON_BLOCKING) {
-                throw WouldBlockException.INSTANCE;
-            }
-            try {
-                tryReexecute();
-            } catch (SqlException e) {
-                rollback();
-                return CompletableFuture.failedFuture(e);
-            }
+        finishExecution(mode);
+        if (finishFailure != null) {
+            rollback();
+            return CompletableFuture.failedFuture(finishFailure);
         }
         RecordingTransaction current = recording;
         if (current == null || !needsOrder()) {
@@ -427,12 +423,7 @@ public final class Transaction {
             growthGate.checkCommit(site.cluster);
             // Replay finds the role by its name, which may denote another role by now.
             connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
-            executor.closeStreamingResults();
-            current.closeCursors(0);
-            if (context.hasDeferredChecks()) {
-                executor.runGuarded(current, mode, () -> checkDeferredConstraints(current));
-                current.endStep(null, "it is the check of a deferred constraint");
-            }
+
             if (hasSavepoints) {
                 current.conflictReport.recordSavepoint();
             }
@@ -443,13 +434,43 @@ public final class Transaction {
                     connection.createGuards(getUsedRequestId()),
                     connection,
                     gate);
-        } catch (SqlException e) {
+        } catch (WouldBlockException e) {
+            throw e;
+        } catch (RuntimeException e) {
             rollback();
             return CompletableFuture.failedFuture(e);
         }
         recording = null;
         isEnded = true;
         return outcome;
+    }
+
+    /** Does the reads that are left at COMMIT, so that the read set is complete. A second call does nothing more. */
+    private void finishExecution(ReadMode mode) {
+        if (recording == null || isExecutionFinished || !needsOrder()) {
+            return;
+        }
+        try {
+            if (hasWrites() && executor.needsReexecution(recording, mode)) {
+                if (mode == ReadMode.NON_BLOCKING) {
+                    throw WouldBlockException.INSTANCE;
+                }
+                tryReexecute();
+            }
+            RecordingTransaction current = Objects.requireNonNull(recording);
+            executor.closeStreamingResults();
+            current.closeCursors(0);
+            if (context.hasDeferredChecks()) {
+                if (mode == ReadMode.NON_BLOCKING && current.isLarge()) {
+                    throw WouldBlockException.INSTANCE;
+                }
+                executor.runGuarded(current, mode, () -> checkDeferredConstraints(current));
+                current.endStep(null, "it is the check of a deferred constraint");
+            }
+        } catch (SqlException e) {
+            finishFailure = e;
+        }
+        isExecutionFinished = true;
     }
 
     /** Returns null unless the transaction is one statement without side effects, whose result is still held. */
@@ -490,14 +511,8 @@ public final class Transaction {
     }
 
     private void checkRequestUnused(RecordingTransaction current, ReadMode mode) {
-        String requestId = options.requestId();
-        if (requestId != null && !requestId.equals(checkedRequestId)) {
-            byte[] requestKey = RequestTable.createRequestKey(connection.client.getUserName(), requestId);
-            SqlException refusal = RequestTable.findRefusal(current.getSnapshot(), requestKey, mode);
-            if (refusal != null) {
-                throw refusal;
-            }
-            checkedRequestId = requestId;
+        if (!options.isReadOnly()) {
+            context.requestIdCheck.checkUnused(options.requestId(), current.getSnapshot(), mode);
         }
     }
 
@@ -537,7 +552,7 @@ public final class Transaction {
         if ((isUpdate || hasWrites()) && Objects.requireNonNull(advance).isDue(nowNanos)) {
             advanceSnapshot(current, mode);
         }
-        if ((isUpdate || expectsUpdate) && !options.isReadOnly()) {
+        if (isUpdate || expectsUpdate || hasRunUpdate()) {
             checkRequestUnused(current, mode);
         }
         if (isStale || isSnapshotStale) {
@@ -549,10 +564,7 @@ public final class Transaction {
     private void advanceSnapshot(RecordingTransaction current, ReadMode mode) {
         if (!executor.hasStreamingResults() && Objects.requireNonNull(advance).tryAdvance(current, mode)) {
             snapshotSeqno = current.getSnapshotSeqno();
-            if (checkedRequestId != null) {
-                checkedRequestId = null;
-                checkRequestUnused(current, mode);
-            }
+            checkRequestUnused(current, mode);
         }
     }
 

@@ -60,7 +60,8 @@ public final class ConflictPredictor {
                     .getReplayer()
                     .replay(commit, changedReads, state, ReadMode.NON_BLOCKING)
                     .outcome();
-            return outcome instanceof Outcome.Conflict conflict ? conflict : null;
+            // An error may show pending values, or stem from a pending row without its index entries.
+            return outcome instanceof Outcome.Conflict conflict && conflict.error() == null ? conflict : null;
         } catch (WouldBlockException _) {
             return null;
         }

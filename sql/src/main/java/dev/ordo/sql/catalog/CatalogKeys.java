@@ -43,7 +43,7 @@ public final class CatalogKeys {
         return ByteBuffer.wrap(objectKey).getInt(2);
     }
 
-    static byte[] encodeCounterKey(int sequenceOid) {
+    public static byte[] encodeCounterKey(int sequenceOid) {
         return encodeKey(SEQUENCE_COUNTER, sequenceOid);
     }
 

@@ -4,6 +4,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counters of sequences. Each has its own key, so reserving values does not change the catalog
@@ -19,7 +20,15 @@ public final class SequenceStore {
     private SequenceStore() {}
 
     public static Counter readCounter(KeyValueTransaction transaction, Sequence sequence) {
-        byte[] value = transaction.get(CatalogKeys.encodeCounterKey(sequence.oid()));
+        return decodeCounter(transaction.get(CatalogKeys.encodeCounterKey(sequence.oid())), sequence);
+    }
+
+    /** As {@link #readCounter}, outside the read set. */
+    public static Counter peekCounter(KeyValueTransaction transaction, Sequence sequence) {
+        return decodeCounter(transaction.getUnrecorded(CatalogKeys.encodeCounterKey(sequence.oid())), sequence);
+    }
+
+    private static Counter decodeCounter(byte @Nullable [] value, Sequence sequence) {
         if (value == null) {
             return new Counter(sequence.start(), false);
         }
@@ -45,10 +54,12 @@ public final class SequenceStore {
     }
 
     private static long getSuccessor(Sequence sequence, long value) {
-        if (countRemainingSteps(sequence, value) != 0) {
+        boolean isAscending = sequence.increment() > 0;
+        // A reservation that was concurrent with ALTER SEQUENCE may have passed the new limit.
+        boolean isPastLimit = isAscending ? value > sequence.maxValue() : value < sequence.minValue();
+        if (!isPastLimit && countRemainingSteps(sequence, value) != 0) {
             return value + sequence.increment();
         }
-        boolean isAscending = sequence.increment() > 0;
         if (sequence.isCyclic()) {
             return isAscending ? sequence.minValue() : sequence.maxValue();
         }

@@ -16,6 +16,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +128,18 @@ final class SequenceCommands {
     }
 
     private void updateCounter(Sequence sequence, @Nullable Sequence previous, List<SequenceOption> options) {
+        if (previous != null
+                && previous.start() == sequence.start()
+                && previous.increment() == sequence.increment()
+                && findOption(options, SequenceOption.Restart.class).isEmpty()
+                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            // The counter continues, so sites may reserve values until the commit.
+            checkBounds(
+                    sequence,
+                    "RESTART",
+                    SequenceStore.peekCounter(context.transaction, previous).lastValue());
+            return;
+        }
         SequenceStore.Counter counter = findOption(options, SequenceOption.Restart.class)
                 .map(restart ->
                         new SequenceStore.Counter(restart.value() == null ? sequence.start() : restart.value(), false))

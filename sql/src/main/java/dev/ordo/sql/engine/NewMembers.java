@@ -99,7 +99,9 @@ public final class NewMembers {
         };
         Predicate<Integer> isNullInOldRows =
                 id -> id > before.lastColumnId() && after.getColumn(id).missingValue() == null;
-        return after.withColumns(after.columns().stream()
+        // The old catalog may lack the new schema and the new owner.
+        return after.withHeader(before.header().withName(after.name()))
+                .withColumns(after.columns().stream()
                         .map(column -> Column.of(column.id(), column.name(), column.type())
                                 .withMissingValue(column.missingValue())
                                 .withNotNull(column.notNull()

@@ -31,6 +31,7 @@ public record ClaimRows(Operator input, int[] keySlots, int[] slots, int[] input
                     boolean isRetry = deferredRows.size() >= MAX_DEFERRED_ROWS || !advanceInput();
                     if (isRetry) {
                         if (deferredRows.isEmpty()) {
+                            frame.reader.reportEndOfCandidates();
                             return false;
                         }
                         if (lastInputRow == null) {

@@ -80,7 +80,8 @@ final class EscrowAssignments {
         }
         if (current == null || oldValue == null || newValue == null) {
             throw source.createAbort(
-                    "escrow column \"%s\" has changed, and NULL has no difference".formatted(column.name()));
+                    "escrow column \"%s\" has changed, and NULL has no difference, nor has a row that the earlier result did not identify"
+                            .formatted(column.name()));
         }
         // The difference stands only if the other inputs of the expression still lead from oldValue to newValue.
         int slot = target.firstSlot() + columnIndex;

@@ -78,6 +78,11 @@ public class ForwardingTransaction implements KeyValueTransaction {
     }
 
     @Override
+    public void reportEndOfCandidates() {
+        delegate.reportEndOfCandidates();
+    }
+
+    @Override
     public int createSavepoint() {
         return delegate.createSavepoint();
     }

@@ -2,6 +2,7 @@ package dev.ordo.sql.executor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.type.CompositeKey;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import java.util.Arrays;
@@ -9,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Several values as one key of a hash table, with SQL equality, except that null equals null. */
-final class HashKey {
+final class HashKey implements Comparable<HashKey> {
     private final @Nullable Object[] values;
     private final int hash;
 
@@ -41,6 +42,11 @@ final class HashKey {
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof HashKey key && hash == key.hash && Arrays.equals(values, key.values);
+    }
+
+    @Override
+    public int compareTo(HashKey other) {
+        return CompositeKey.of(values).compareTo(CompositeKey.of(other.values));
     }
 
     @Override

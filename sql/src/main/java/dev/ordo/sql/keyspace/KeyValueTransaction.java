@@ -66,6 +66,9 @@ public interface KeyValueTransaction {
      */
     ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral);
 
+    /** Reports that a query with SKIP LOCKED has no more candidates. */
+    default void reportEndOfCandidates() {}
+
     /** Returns a marker of the current write set, for PL/pgSQL exception blocks. It needs no release. */
     int createSavepoint();
 

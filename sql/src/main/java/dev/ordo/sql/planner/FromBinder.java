@@ -288,7 +288,8 @@ final class FromBinder {
                                 columns.get(i).name(),
                                 columns.get(i).value(),
                                 rowType.oid(),
-                                rowType.columns().get(i).id()));
+                                rowType.columns().get(i).id(),
+                                true));
             }
         }
         boolean isScalar =

@@ -24,6 +24,7 @@ import dev.ordo.sql.executor.Modifications;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
+import dev.ordo.sql.executor.TableScan;
 import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -404,9 +405,31 @@ final class ModificationBinder {
         return createResult(
                 plan,
                 new Modifications.Update(
-                        plan.operator(), target, createAssignments(assignments, prepared.getValues(), triggers)),
+                        plan.operator(),
+                        target,
+                        createAssignments(
+                                assignments, keepEscrowExpressions(assignments, prepared.getValues()), triggers)),
                 prepared,
                 returning);
+    }
+
+    /**
+     * Returns preparedValues, with the expressions of escrow columns in place of their buffered results where they depend on
+     * the target's row alone. Replay evaluates those for two values of the column.
+     */
+    private List<Scalar> keepEscrowExpressions(Map<Integer, Scalar> assignments, List<Scalar> preparedValues) {
+        List<Scalar> values = new ArrayList<>();
+        assignments.forEach((columnIndex, expression) -> {
+            Scalar prepared = preparedValues.get(values.size());
+            boolean keepsExpression = table.columns().get(columnIndex).escrow() != null
+                    && !prepared.equals(expression)
+                    && TableScan.countLocalFilters(List.of(expression)) == 1
+                    && Source.unite(rows.outputs, Source.collectSlots(List.of(expression)))
+                            .equals(rows.outputs)
+                    && !binder.usesOldBehavior("an update of an escrow column in several rows");
+            values.add(keepsExpression ? expression : prepared);
+        });
+        return values;
     }
 
     BoundQuery bindDelete(DmlStatement.Delete delete) {

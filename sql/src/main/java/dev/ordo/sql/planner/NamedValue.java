@@ -7,22 +7,32 @@ import dev.ordo.sql.executor.Scalar;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A column of a relation or of a result. tableOid and columnId identify the catalog's column that it is, or are 0. */
-record NamedValue(String name, Scalar value, int tableOid, int columnId) {
+/**
+ * A column of a relation or of a result. tableOid and columnId identify the catalog's column that it is, or are 0.
+ *
+ * @param isComputed whether it has only that column's definition, and a value from a function
+ */
+record NamedValue(String name, Scalar value, int tableOid, int columnId, boolean isComputed) {
+    NamedValue(String name, Scalar value, int tableOid, int columnId) {
+        this(name, value, tableOid, columnId, false);
+    }
+
     NamedValue(String name, Scalar value) {
         this(name, value, 0, 0);
     }
 
     NamedValue withName(String newName) {
-        return new NamedValue(newName, value, tableOid, columnId);
+        return new NamedValue(newName, value, tableOid, columnId, isComputed);
     }
 
     NamedValue withValue(Scalar newValue) {
-        return new NamedValue(name, newValue, tableOid, columnId);
+        return new NamedValue(name, newValue, tableOid, columnId, isComputed);
     }
 
     ResultColumn toResultColumn() {
-        return new ResultColumn(name, value.getType(), tableOid, columnId);
+        return isComputed
+                ? new ResultColumn(name, value.getType())
+                : new ResultColumn(name, value.getType(), tableOid, columnId);
     }
 
     static List<Scalar> getValues(List<NamedValue> columns) {

@@ -157,9 +157,10 @@ public final class Json {
 
     static Object toHashKey(Object node) {
         if (node instanceof List || node instanceof Map) {
-            return List.of(
+            return CompositeKey.of(
                     getRank(node),
-                    flattenMembers(node).stream().map(Json::toHashKey).toList());
+                    CompositeKey.of(
+                            flattenMembers(node).stream().map(Json::toHashKey).toArray()));
         }
         return node instanceof BigDecimal number ? number.stripTrailingZeros() : node;
     }

@@ -141,14 +141,14 @@ public final class Values {
             case FLOAT -> (Double) value + 0.0;
             case NUMERIC -> ((BigDecimal) value).stripTrailingZeros();
             case BYTEA -> ByteBuffer.wrap((byte[]) value);
-            case INTERVAL -> List.of(((Interval) value).spanDays(), ((Interval) value).spanMicros());
+            case INTERVAL -> CompositeKey.of(((Interval) value).spanDays(), ((Interval) value).spanMicros());
             case JSONB -> Json.toHashKey(((Jsonb) value).root());
             case ARRAY, RECORD -> {
                 List<@Nullable Object> keys = new ArrayList<>();
                 for (Object member : asList(value)) {
                     keys.add(toHashKey(getMemberType(type, keys.size()), member));
                 }
-                yield keys;
+                yield new CompositeKey(keys);
             }
             case JSON -> throw createNotComparable(type);
             default -> value;

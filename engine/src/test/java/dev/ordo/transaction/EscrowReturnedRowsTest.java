@@ -1,0 +1,89 @@
+package dev.ordo.transaction;
+
+import static dev.ordo.transaction.TestClient.catchError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A write of an escrow column is a difference only in the rows whose values the client has received. */
+class EscrowReturnedRowsTest {
+    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final TestClient client = cluster.connect(1);
+    private final TestClient otherClient = cluster.connect(1);
+
+    @BeforeEach
+    void createEvents() {
+        client.run("CREATE TABLE events (id int PRIMARY KEY, name text, sold int CHECK (sold <= 100))");
+        client.run("ALTER TABLE events ALTER sold SET (escrow = true)");
+        client.run("INSERT INTO events VALUES (1, 'opera', 1), (2, 'ballet', 10), (3, 'play', 10)");
+        otherClient.run("SELECT 1");
+    }
+
+    private void resetBesideSale(String query) {
+        client.execute(query);
+        client.execute("UPDATE events SET sold = 0 WHERE id = 2");
+        otherClient.run("UPDATE events SET sold = sold + 5 WHERE id = 2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT sold FROM events WHERE name = 'opera'                                   | 0
+            SELECT * FROM events WHERE name = 'play'                                       | 0
+            SELECT * FROM events ORDER BY name DESC LIMIT 1                                | 0
+            SELECT sold FROM events WHERE id = 3 FOR UPDATE SKIP LOCKED                    | 0
+            SELECT sold FROM events WHERE id = 2 FOR UPDATE SKIP LOCKED                    | 5
+            SELECT sold FROM events WHERE name = 'ballet'                                  | 5
+            SELECT sold FROM events                                                        | 5
+            SELECT * FROM events ORDER BY name LIMIT 1                                     | 5
+            SELECT a.id, b.sold FROM events a, events b WHERE a.id = 1 AND b.id = a.id + 1 | 5
+            UPDATE events SET name = 'dance' WHERE name = 'ballet' RETURNING *             | 5
+            """)
+    void resetIsADifferenceOnlyInAReturnedRow(String query, String expectedSold) {
+        resetBesideSale(query);
+        client.commit();
+
+        assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly(expectedSold);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ballet, 5", "play, 0"})
+    void identifiesTheRowsOfAnIndexOnlyScan(String name, String expectedSold) {
+        client.run("CREATE INDEX ON events (name, sold)");
+        resetBesideSale("SELECT sold FROM events WHERE name = '" + name + "'");
+        client.commit();
+
+        assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly(expectedSold);
+    }
+
+    @Test
+    void certifiesARowThatTheResultDoesNotIdentify() {
+        resetBesideSale("SELECT sold FROM events ORDER BY name DESC LIMIT 1");
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void certifiesAFunctionResultOfTheRowType() {
+        client.run("CREATE TABLE holds (id int PRIMARY KEY)");
+        client.run(
+                "CREATE FUNCTION list_events() RETURNS SETOF events STABLE LANGUAGE sql AS 'SELECT id, name, sold + (SELECT count(*)::int FROM holds) FROM events'");
+        client.execute("SELECT sold FROM (SELECT * FROM list_events()) e");
+        client.execute("INSERT INTO holds VALUES (1)");
+        otherClient.run("INSERT INTO holds VALUES (2)");
+
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @Test
+    void replaysARelativeUpdateOfSeveralRows() {
+        client.execute("SELECT * FROM events WHERE id IN (1, 2)");
+        client.execute("UPDATE events SET sold = sold + 1 WHERE id IN (1, 2)");
+        otherClient.run("UPDATE events SET sold = sold + 5 WHERE id = 2");
+        client.commit();
+
+        assertThat(client.run("SELECT sold FROM events")).containsExactly("2", "16", "10");
+    }
+}
