@@ -25,8 +25,8 @@ replaced, even inside a function. Otherwise:
 - *Chosen:* the origin runs all statements again on the latest snapshot, with their captured values, and compares every result.
   The same code rescues Flyway, whose lock transaction queries the catalog while another connection changes the schema.
 
-A transaction that has read nothing but the catalog moves without a check, so that a migration sees its predecessor's tables. Its
-earlier catalog queries are then not serializable, as in PostgreSQL.
+Queries that use no object of the catalog are kept instead of repeated, so that a migration sees its predecessor's tables. Until the
+snapshot moves, [each read is compared](bug-lock-holder-misses-predecessor.md) with the state at the grant.
 
 **Results.** Three sites with the rail delays, 24 closed-loop clients, one lock, "lock, count, insert", no retries. Single runs of
 12 s on a shared, busy machine.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,16 @@ public final class AdvisoryLockTable {
     /** Bounds the memory, and the work of one message. */
     private static final int MAX_REQUEST_COUNT = 20_000;
 
+    private static final int RELEASE_SLOT_COUNT = 1 << 15;
+
     private final StoreWriter writer;
     private final Map<Long, LockRequest> requestsByTicket = new ConcurrentHashMap<>();
 
     /** By lock id: its requests by ticket, in the order of their arrival. */
     private final Map<Long, LinkedHashMap<Long, LockRequest>> queues = new HashMap<>();
+
+    /** The seqno of the last release, by a hash of the lock id and by mode. No outcome depends on it. */
+    private final AtomicLongArray releaseSeqnos = new AtomicLongArray(2 * RELEASE_SLOT_COUNT);
 
     private volatile long changeSeqno;
     private volatile LongConsumer ticketListener = _ -> {};
@@ -74,6 +80,17 @@ public final class AdvisoryLockTable {
     /** Returns the seqno of the last entry that released a lock. */
     public long getChangeSeqno() {
         return changeSeqno;
+    }
+
+    /** Returns an upper bound on the seqno of the last release, since this site's start, that conflicts with a request. */
+    public long getReleaseSeqno(long lockId, boolean isShared) {
+        return Math.max(
+                releaseSeqnos.get(getReleaseIndex(lockId, false)),
+                isShared ? 0 : releaseSeqnos.get(getReleaseIndex(lockId, true)));
+    }
+
+    private static int getReleaseIndex(long lockId, boolean isShared) {
+        return 2 * Math.floorMod(Hashes.chain(0, lockId), RELEASE_SLOT_COUNT) + (isShared ? 1 : 0);
     }
 
     /** Sets the listener that gets the ticket of each request that stops waiting. It must not block. */
@@ -154,6 +171,7 @@ public final class AdvisoryLockTable {
         for (long ticket : tickets) {
             LockRequest request = requestsByTicket.remove(ticket);
             if (request != null) {
+                releaseSeqnos.set(getReleaseIndex(request.lockId(), request.isShared()), seqno);
                 writer.delete(request.encodeKey());
                 queues.computeIfPresent(request.lockId(), (_, queue) -> {
                     queue.remove(ticket);

@@ -47,7 +47,7 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called when the writes after the first writeCount are undone. */
     protected void handleRollback(int writeCount) {}
 
-    /** Replaces the stored state under the writes. No cursor may be open. */
+    /** Replaces the stored state under the writes. Open cursors keep theirs. */
     protected final void setState(StoreReader state) {
         this.state = state;
     }
@@ -95,7 +95,7 @@ public class BufferedTransaction implements KeyValueTransaction {
     }
 
     @Override
-    public final byte @Nullable [] getUnrecorded(byte[] key) {
+    public byte @Nullable [] getUnrecorded(byte[] key) {
         Write ownWrite = buffer.find(key);
         if (ownWrite != null) {
             return ownWrite.value();

@@ -39,10 +39,13 @@ public final class FormerRoleNames {
     /** Returns the former names of one role. */
     public static List<FormerName> listNames(StoreReader state, int roleOid, ReadMode mode) {
         List<FormerName> names = new ArrayList<>();
-        while (state.get(encodeKey(roleOid, names.size()), mode) instanceof VersionedValue row) {
+        while (true) {
+            VersionedValue row = state.get(encodeKey(roleOid, names.size()), mode);
+            if (row == null) {
+                return names;
+            }
             names.add(new FormerName(new String(row.value(), StandardCharsets.UTF_8), row.seqno()));
         }
-        return names;
     }
 
     /** Returns the former names of all roles, including dropped ones. It may block. */

@@ -212,6 +212,15 @@ final class AdvisoryLocks {
         }
     }
 
+    /** Undoes one acquisition of lock, of either scope. */
+    void undoAcquisition(Lock lock) {
+        if (lock.scope() == Scope.SESSION) {
+            release(lock);
+        } else if (transactionLocks.remove(lock)) {
+            releaseLocks(List.of(lock));
+        }
+    }
+
     /** Returns a future that completes when the last release is in the order, or has timed out. */
     CompletableFuture<?> getLastRelease() {
         return lastRelease;

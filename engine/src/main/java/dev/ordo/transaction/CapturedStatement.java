@@ -25,7 +25,8 @@ record CapturedStatement(
         long[] capturedValues,
         QueryResult result,
         EscrowReads.@Nullable Recorder escrowRecorder,
-        boolean hasNotices) {
+        boolean hasNotices,
+        boolean isWriteForbidden) {
     StatementDefinition createDefinition() {
         return StatementDefinition.create(statement, roleName, searchPath, timeZone, intervalStyle, dateOrder);
     }

@@ -1,99 +1,99 @@
 package dev.ordo.transaction;
 
-import dev.ordo.sql.catalog.CatalogKeys;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Step;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Moves a transaction's snapshot past the previous holders of its advisory locks, if its results so far allow it. */
+/**
+ * Shows a transaction the writes of the previous holders of its advisory locks. Its snapshot moves past them if its results
+ * so far allow it. Until then, each read is compared with the state at the grant, and a difference aborts the statement.
+ */
 final class LockVisibility {
     private final SiteServices site;
-
-    /** Whether the snapshot is older than the last grant. */
-    private boolean isBehind;
 
     /** Whether the transaction has waited for a lock since its snapshot. */
     private boolean hasWaited;
 
-    /** Whether a result before the statement that took the lock may describe the catalog. */
-    private boolean hasQueriedCatalog;
+    private boolean isCatchUpDue;
+    private boolean isCatchUpRequired;
 
     LockVisibility(SiteServices site) {
         this.site = site;
     }
 
-    /** Returns whether the transaction has waited for a lock, and does not see its predecessor's writes. */
-    boolean missesPredecessor() {
-        return isBehind && hasWaited;
-    }
-
-    /** Runs inside the statement that took the lock. */
-    void handleGrant(RecordingTransaction transaction, boolean isAfterWait) {
-        hasWaited |= isAfterWait;
-        isBehind = true;
-        advanceIfValid(transaction, latest -> areReadsUnchanged(transaction, latest));
+    /** Returns whether transaction has waited for a lock, and does not see its predecessor's writes. */
+    boolean missesPredecessor(RecordingTransaction transaction) {
+        return hasWaited && transaction.getGrantSnapshot() != null;
     }
 
     /**
-     * Runs between statements. Throws 40001 if the transaction has waited for a lock and cannot see past it.
+     * Runs inside the statement that took lock.
+     *
+     * @param dependsOnCatalog whether that statement may use objects of the given catalog
+     */
+    void handleGrant(
+            RecordingTransaction transaction,
+            AdvisoryLocks.Lock lock,
+            boolean isAfterWait,
+            Predicate<Catalog> dependsOnCatalog) {
+        hasWaited = isAfterWait || missesPredecessor(transaction);
+        long visibleSeqno = Objects.requireNonNullElse(transaction.getGrantSnapshot(), transaction.getSnapshot())
+                .getSeqno();
+        if (transaction.tryMoveSnapshot(ReadMode.BLOCKING)
+                || (!isAfterWait
+                        && site.stateMachine.getLocks().getReleaseSeqno(lock.id(), lock.isShared()) <= visibleSeqno)) {
+            return;
+        }
+        Snapshot latest = site.store.acquireSnapshot();
+        transaction.setGrantSnapshot(latest);
+        isCatchUpDue = true;
+        if (!Read.isCatalogUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING)) {
+            requireCatchUp();
+            if (dependsOnCatalog.test(transaction.loadCommittedCatalog()) || transaction.hasStructuralWrites()) {
+                throw StatementAbort.forOutdatedSnapshot();
+            }
+        }
+    }
+
+    /** Makes the next {@link #catchUp} fail unless the snapshot moves. */
+    void requireCatchUp() {
+        isCatchUpDue = true;
+        isCatchUpRequired = true;
+    }
+
+    /**
+     * Runs between statements. Throws 40001 if the transaction must see past a lock, and cannot.
      *
      * @param reexecution tries to replace transaction by one on the latest snapshot
      */
     void catchUp(RecordingTransaction transaction, ReadMode mode, BooleanSupplier reexecution) {
-        if (!isBehind) {
-            hasQueriedCatalog = transaction.catalogReads.dependsOnAllObjects();
-            return;
-        }
-        if (mode == ReadMode.NON_BLOCKING) {
-            throw WouldBlockException.INSTANCE;
-        }
-        advanceIfValid(
-                transaction,
-                latest -> (!transaction.hasReadRows() && !hasQueriedCatalog && transaction.getWriteCount() == 0)
-                        || areReadsUnchanged(transaction, latest));
-
-        if (missesPredecessor() && !reexecution.getAsBoolean()) {
-            isBehind = true;
-            hasWaited = true;
-            throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access: the transaction read rows before it waited for an advisory lock, and they may have changed")
-                    .withHint("Retry the transaction. Take the lock before the first read to avoid this.");
-        }
-        isBehind = false;
-        hasWaited = false;
-    }
-
-    private void advanceIfValid(RecordingTransaction transaction, Predicate<Snapshot> isValid) {
-        if (!isBehind || transaction.getOpenCursorCount() > 0) {
-            return;
-        }
-        Snapshot unused = site.store.acquireSnapshot();
-        try {
-            if (isValid.test(unused)) {
-                unused = transaction.replaceSnapshot(unused);
-                isBehind = false;
-                hasWaited = false;
+        if (isCatchUpDue && transaction.getGrantSnapshot() != null) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                throw WouldBlockException.INSTANCE;
             }
-        } finally {
-            unused.close();
+            isCatchUpRequired |= hasWaited;
+            if (!tryMoveSnapshot(transaction) && isCatchUpRequired && !reexecution.getAsBoolean()) {
+                throw StatementAbort.forOutdatedSnapshot().error;
+            }
         }
+        isCatchUpDue = false;
+        isCatchUpRequired = false;
     }
 
-    private static boolean areReadsUnchanged(RecordingTransaction transaction, Snapshot latest) {
-        if (!transaction.isRecording() && transaction.hasReadRows()) {
-            return false;
+    /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
+    private static boolean tryMoveSnapshot(RecordingTransaction transaction) {
+        if (!transaction.canMoveSnapshot() || !transaction.isReplayable()) {
+            return transaction.tryMoveSnapshot(ReadMode.BLOCKING);
         }
-        List<Read> reads = transaction.isRecording()
-                ? transaction.getReads()
-                : List.of(Read.ofKey(Read.Kind.VALUE, CatalogKeys.getVersionKey()));
-        return reads.stream()
-                .allMatch(read -> read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING));
+        Step whole = new Step(null, transaction.getReads(), transaction.getWrites(0, transaction.getWriteCount()));
+        return transaction.tryMoveSnapshot(
+                transaction.catalogReads.narrowSteps(List.of(whole)).getFirst().reads(), ReadMode.BLOCKING);
     }
 }

@@ -71,6 +71,7 @@ final class OriginContext implements ExecutionContext {
     private final long transactionTimestamp;
     final LockVisibility lockVisibility;
     final RequestIdCheck requestIdCheck;
+    final StatementEffects effects;
     private @Nullable DeferredConstraints deferredConstraints;
     private DeferredConstraints.Modes modesBeforeStatement = DeferredConstraints.Modes.INITIAL;
 
@@ -86,6 +87,9 @@ final class OriginContext implements ExecutionContext {
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean hasSideEffects;
+    private @Nullable PreparedSql runningStatement;
+    private boolean hasCalledSiteFunction;
+    private boolean hasQueriedCatalog;
     private boolean hasOutermostModification;
     private boolean hasModification;
 
@@ -113,6 +117,7 @@ final class OriginContext implements ExecutionContext {
         this.connection = connection;
         this.client = connection.client;
         this.transactionTimestamp = readClock();
+        this.effects = new StatementEffects(connection);
         this.requestIdCheck = new RequestIdCheck(connection);
         this.lockVisibility = new LockVisibility(connection.site);
     }
@@ -127,6 +132,9 @@ final class OriginContext implements ExecutionContext {
         replayObstacle = null;
         deniedConstruct = null;
         hasSideEffects = false;
+        runningStatement = null;
+        hasCalledSiteFunction = false;
+        hasQueriedCatalog = false;
         hasOutermostModification = false;
         hasModification = false;
         capturedSettingNames = Set.of();
@@ -140,6 +148,19 @@ final class OriginContext implements ExecutionContext {
         capturedLength = 0;
     }
 
+    void setRunningStatement(PreparedSql statement) {
+        runningStatement = statement;
+    }
+
+    boolean hasCalledSiteFunction() {
+        return hasCalledSiteFunction;
+    }
+
+    /** Returns whether the current statement's result may depend on objects that it does not name. */
+    boolean hasQueriedCatalog() {
+        return hasQueriedCatalog;
+    }
+
     /** Returns the memory reserved since the last call. The caller releases it. */
     long takeReservedByteCount() {
         long byteCount = reservedByteCount;
@@ -149,6 +170,7 @@ final class OriginContext implements ExecutionContext {
 
     /** Lets a streaming result continue on a worker. */
     void allowBlocking() {
+        runningStatement = null;
         isNonBlocking = false;
         noticeByteCount = 0;
     }
@@ -160,6 +182,9 @@ final class OriginContext implements ExecutionContext {
 
     /** Sends the notices of a statement that has completed or failed. */
     void endStatement() {
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.endStatement();
+        }
         if (deferredConstraints != null
                 && deferredConstraints.hasForcedChecks()
                 && transaction instanceof RecordingTransaction recording) {
@@ -241,7 +266,8 @@ final class OriginContext implements ExecutionContext {
                 values,
                 result,
                 escrowRecorder,
-                noticeByteCount > 0);
+                noticeByteCount > 0,
+                transaction instanceof RecordingTransaction recording && recording.isWriteForbidden());
     }
 
     private void captureModes(long tag, DeferredConstraints.Modes modes) {
@@ -424,6 +450,7 @@ final class OriginContext implements ExecutionContext {
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
         requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
         replayObstacle = "it calls currval or lastval";
+        effects.forbidRestart();
         hasSideEffects = true;
         if (transaction instanceof RecordingTransaction recording) {
             recording.fixSequenceValues();
@@ -526,7 +553,9 @@ final class OriginContext implements ExecutionContext {
 
     private void sendOrHoldNotice(String severity, SqlException notice) {
         if (!isNonBlocking) {
-            client.sendNotice(severity, notice);
+            if (!effects.recordNotice(notice)) {
+                client.sendNotice(severity, notice);
+            }
             return;
         }
         heldNotices = heldNotices != null ? heldNotices : new ArrayList<>();
@@ -569,13 +598,40 @@ final class OriginContext implements ExecutionContext {
     boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits) {
         hasSideEffects = true;
         requireWorker();
+        if (effects.tryInheritLock(lock)) {
+            return true;
+        }
+        int lockCount = connection.getTransactionLockCount();
         long startNanos = connection.site.scheduler.getNanoTime();
         AdvisoryLocks.Grant grant = connection.getLocks().acquire(lock, waits);
         executionNanos -= connection.site.scheduler.getNanoTime() - startNanos; // Replay does not wait.
-        if (grant != AdvisoryLocks.Grant.REFUSED && transaction instanceof RecordingTransaction recording) {
-            lockVisibility.handleGrant(recording, grant == AdvisoryLocks.Grant.AFTER_WAIT);
+        if (grant == AdvisoryLocks.Grant.REFUSED) {
+            return false;
         }
-        return grant != AdvisoryLocks.Grant.REFUSED;
+        if (lock.scope() == AdvisoryLocks.Scope.SESSION || connection.getTransactionLockCount() > lockCount) {
+            effects.recordLock(lock);
+        }
+        if (transaction instanceof RecordingTransaction recording) {
+            lockVisibility.handleGrant(
+                    recording,
+                    lock,
+                    grant == AdvisoryLocks.Grant.AFTER_WAIT,
+                    catalog -> hasQueriedCatalog
+                            || runningStatement == null
+                            || !BuiltInQueries.usesNoObject(runningStatement, catalog));
+            SqlException refusal = requestIdCheck.findRefusal(
+                    Objects.requireNonNullElse(recording.getGrantSnapshot(), recording.getSnapshot()));
+            if (refusal != null) {
+                throw new StatementAbort(refusal, false);
+            }
+        }
+        return true;
+    }
+
+    /** As {@link AdvisoryLocks#release}. */
+    boolean releaseLock(AdvisoryLocks.Lock lock) {
+        effects.recordUnlock(lock);
+        return connection.getLocks().release(lock);
     }
 
     @Override
@@ -594,6 +650,8 @@ final class OriginContext implements ExecutionContext {
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
         // Even a function that never blocks runs on a worker, where its side effect is not repeated.
         requireWorker();
+        hasCalledSiteFunction = true;
+        effects.recordCall(name);
         Object result = connection.site.functions.call(name, arguments, this);
         if (name.equals(CapturedSettings.FUNCTION_NAME)
                 && getClusterVersion() >= CapturedSettings.MIN_CLUSTER_VERSION) {
@@ -624,6 +682,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void reportCatalogRead() {
+        hasQueriedCatalog = true;
         if (transaction instanceof RecordingTransaction recording) {
             recording.catalogReads.addAllObjects();
         }

@@ -87,6 +87,14 @@ final class RecordingTransaction extends BufferedTransaction {
     private final SiteServices site;
     private Snapshot snapshot;
     private long snapshotSeqno;
+    private boolean isSnapshotPinned;
+
+    /** Null, or the state at a lock's grant, to which the snapshot could not move. Later reads must agree with it. */
+    private @Nullable Snapshot grantSnapshot;
+
+    private int streamingResultCount;
+    private boolean hasEverReadUnrecordedRows;
+
     private final ArrayList<Read> reads = new ArrayList<>();
     private final ArrayList<StepEnd> steps = new ArrayList<>();
     private final ArrayList<byte[]> claimedKeys = new ArrayList<>();
@@ -120,6 +128,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private int statementCursorCount;
     private int statementClaimStart;
     private boolean hasUnrecordedReads;
+    private boolean hasReadUnrecordedRows;
     private long rejectedRowCount;
     private boolean hasOutdatedCandidates;
     private boolean hasSkippedRows;
@@ -154,13 +163,64 @@ final class RecordingTransaction extends BufferedTransaction {
         return snapshotSeqno;
     }
 
-    /** Takes over latest, on which the reads so far must be valid, and returns the previous snapshot. */
-    Snapshot replaceSnapshot(Snapshot latest) {
-        Snapshot previous = snapshot;
-        snapshot = latest;
-        snapshotSeqno = latest.getSeqno();
-        setState(latest);
-        return previous;
+    /** Keeps the snapshot for good. */
+    void pinSnapshot() {
+        isSnapshotPinned = true;
+    }
+
+    boolean isSnapshotPinned() {
+        return isSnapshotPinned;
+    }
+
+    /** Returns whether the snapshot can move between two statements. */
+    boolean canMoveSnapshot() {
+        return !isSnapshotPinned && isRecording && getOpenCursorCount() == 0;
+    }
+
+    /** Moves the snapshot to the latest state if it can move, and the reads so far are unchanged. Returns whether it has. */
+    boolean tryMoveSnapshot(ReadMode mode) {
+        return tryMoveSnapshot(reads, mode);
+    }
+
+    /** The same with equivalentReads in place of the reads so far. */
+    boolean tryMoveSnapshot(List<Read> equivalentReads, ReadMode mode) {
+        // A running statement may hold rows outside the read set, such as the candidates of SKIP LOCKED.
+        if (!canMoveSnapshot() || (streamingResultCount > 0 ? hasEverReadUnrecordedRows : hasReadUnrecordedRows)) {
+            return false;
+        }
+        Snapshot latest = site.store.acquireSnapshot();
+        Snapshot unused = latest;
+        try {
+            if (!equivalentReads.stream().allMatch(read -> read.isUnchanged(latest, snapshotSeqno, mode))) {
+                return false;
+            }
+            unused = snapshot;
+            snapshot = latest;
+            snapshotSeqno = latest.getSeqno();
+            setGrantSnapshot(null);
+            return true;
+        } finally {
+            unused.close();
+        }
+    }
+
+    @Nullable
+    Snapshot getGrantSnapshot() {
+        return grantSnapshot;
+    }
+
+    /** Takes over state. Unless it is null, a later read whose result differs in it throws {@link StatementAbort}. */
+    void setGrantSnapshot(@Nullable Snapshot state) {
+        if (grantSnapshot != null) {
+            grantSnapshot.close();
+        }
+        grantSnapshot = state;
+        setState(state == null ? snapshot : new ComparingReader(snapshot, state));
+    }
+
+    /** Adds difference to the number of results that have rows left to compute. */
+    void countStreamingResults(int difference) {
+        streamingResultCount += difference;
     }
 
     /** Returns whether it has read more than the catalog, even if it records nothing. */
@@ -301,6 +361,10 @@ final class RecordingTransaction extends BufferedTransaction {
         hasExhaustedCandidates = false;
     }
 
+    void endStatement() {
+        hasReadUnrecordedRows = false;
+    }
+
     void closeStatementCursors() {
         closeCursors(statementCursorCount);
     }
@@ -333,6 +397,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Removes every trace of the current statement, whose result nobody has seen. */
     void undoStatement() {
+        hasReadUnrecordedRows = false;
         closeStatementCursors();
         rollbackToSavepoint(statementWriteStart);
         while (reads.size() > statementReadStart) {
@@ -377,6 +442,7 @@ final class RecordingTransaction extends BufferedTransaction {
         if (!isSnapshotReleased) {
             isSnapshotReleased = true;
             closeCursors(0);
+            setGrantSnapshot(null);
             snapshot.close();
         }
     }
@@ -392,7 +458,19 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     public KeyValueCursor scanUnrecorded(byte[] start, byte[] end, boolean reverse) {
         hasUnrecordedReads |= start[0] != CATALOG_PREFIX;
+        noteUnrecordedRead(start);
         return super.scanUnrecorded(start, end, reverse);
+    }
+
+    @Override
+    public byte @Nullable [] getUnrecorded(byte[] key) {
+        noteUnrecordedRead(key);
+        return super.getUnrecorded(key);
+    }
+
+    private void noteUnrecordedRead(byte[] key) {
+        hasReadUnrecordedRows |= key[0] != CATALOG_PREFIX;
+        hasEverReadUnrecordedRows |= hasReadUnrecordedRows;
     }
 
     @Override
@@ -478,6 +556,9 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRead(Read.Kind kind, byte[] key) {
         hasReadRows |= key[0] != CATALOG_PREFIX;
+        if (grantSnapshot != null && !Read.ofKey(kind, key).isUnchanged(grantSnapshot, snapshotSeqno, getReadMode())) {
+            throw StatementAbort.forOutdatedSnapshot();
+        }
         if (isRecording) {
             addRead(Read.ofKey(kind, key).truncateKeys());
         }

@@ -8,10 +8,9 @@ import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,9 @@ final class Reexecution {
     /** The inputs of the steps that only their SQL bars from replay, such as queries of the catalog. */
     private @Nullable IdentityHashMap<RecordingTransaction.StepEnd, CapturedStatement> deniedStatements;
 
+    /** The steps that call site functions. They are not repeated, but kept if no change can affect them. */
+    private @Nullable IdentityHashMap<RecordingTransaction.StepEnd, PreparedSql> siteFunctionStatements;
+
     Reexecution(SiteServices site, OriginContext context) {
         this.site = site;
         this.context = context;
@@ -42,6 +44,14 @@ final class Reexecution {
         if (transaction.isReplayable()) {
             deniedStatements = deniedStatements != null ? deniedStatements : new IdentityHashMap<>();
             deniedStatements.put(transaction.getSteps().getLast(), statement);
+        }
+    }
+
+    /** Notes the statement of the last step of transaction, which has not queried the catalog. */
+    void addSiteFunctionStatement(RecordingTransaction transaction, PreparedSql statement) {
+        if (transaction.isRecording() && transaction.isReplayable()) {
+            siteFunctionStatements = siteFunctionStatements != null ? siteFunctionStatements : new IdentityHashMap<>();
+            siteFunctionStatements.put(transaction.getSteps().getLast(), statement);
         }
     }
 
@@ -58,15 +68,27 @@ final class Reexecution {
     /** Returns the replacement of transaction, which is then released, or null if there is none. It may block. */
     @Nullable
     RecordingTransaction tryReplace(RecordingTransaction transaction, StepRunner runner) {
-        List<CapturedStatement> statements = listStatements(transaction);
-        if (statements == null) {
+        if (transaction.isSnapshotPinned()
+                || !transaction.isRecording()
+                || !transaction.isReplayable()
+                || !transaction.getSteps().stream()
+                        .allMatch(step ->
+                                findRepeatableStatement(step) != null || findBuiltInQuery(step, transaction) != null)) {
             return null;
         }
         Snapshot latest = site.store.acquireSnapshot();
         RecordingTransaction replacement = new RecordingTransaction(site, latest, latest, ReadMode.BLOCKING, false);
         RecordingTransaction unused = replacement;
         try {
-            for (CapturedStatement captured : statements) {
+            for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
+                CapturedStatement captured = findRepeatableStatement(step);
+                if (captured == null) {
+                    site.catalogStore.load(replacement);
+                    replacement.endStep(step.statement(), step.replayObstacle());
+                    addSiteFunctionStatement(replacement, Objects.requireNonNull(findBuiltInQuery(step, transaction)));
+                    continue;
+                }
+                replacement.setWriteForbidden(captured.isWriteForbidden());
                 PreparedSql statement = captured.statement();
                 byte[] expectedDigest = Invocation.computeResultDigest(
                         statement, captured.result().getBuffered(), null);
@@ -81,9 +103,7 @@ final class Reexecution {
                 }
             }
             replacement.markResultsReceived();
-            if (transaction.isWriteForbidden()) {
-                replacement.setWriteForbidden(true);
-            }
+            replacement.setWriteForbidden(transaction.isWriteForbidden());
             unused = transaction;
             return replacement;
         } catch (SqlException e) {
@@ -99,26 +119,24 @@ final class Reexecution {
         }
     }
 
-    /** Returns null unless all steps can be repeated. */
-    private @Nullable List<CapturedStatement> listStatements(RecordingTransaction transaction) {
-        if (!transaction.isRecording() || !transaction.isReplayable()) {
-            return null;
-        }
-        List<CapturedStatement> statements = new ArrayList<>();
-        for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
-            CapturedStatement statement = step.statement() != null || deniedStatements == null
-                    ? step.statement()
-                    : deniedStatements.get(step);
-            if (statement == null
-                    || step.hasUnrecordedReads()
-                    || statement.hasNotices()
-                    || statement.hasValue(
-                            tag -> tag == CapturedValues.SETTING || tag == CapturedValues.FINAL_CONSTRAINT_MODES)
-                    || !statement.hasSettingsOf(context)) {
-                return null;
-            }
-            statements.add(statement);
-        }
-        return statements;
+    private @Nullable PreparedSql findBuiltInQuery(
+            RecordingTransaction.StepEnd step, RecordingTransaction transaction) {
+        PreparedSql statement = siteFunctionStatements == null ? null : siteFunctionStatements.get(step);
+        return statement != null && BuiltInQueries.usesNoObject(statement, transaction.loadCommittedCatalog())
+                ? statement
+                : null;
+    }
+
+    private @Nullable CapturedStatement findRepeatableStatement(RecordingTransaction.StepEnd step) {
+        CapturedStatement statement =
+                step.statement() != null || deniedStatements == null ? step.statement() : deniedStatements.get(step);
+        return statement == null
+                        || step.hasUnrecordedReads()
+                        || statement.hasNotices()
+                        || statement.hasValue(
+                                tag -> tag == CapturedValues.SETTING || tag == CapturedValues.FINAL_CONSTRAINT_MODES)
+                        || !statement.hasSettingsOf(context)
+                ? null
+                : statement;
     }
 }

@@ -138,11 +138,9 @@ final class SiteFunctions {
         register(
                 new SiteObjects.Function("pg_try_advisory_lock" + suffix, keyTypes, Types.BOOL, false),
                 (key, context) -> context.acquireLock(createSessionLock(key, isShared), false));
-        add(
-                "pg_advisory_unlock" + suffix,
-                keyTypes,
-                Types.BOOL,
-                (key, connection) -> connection.getLocks().release(createSessionLock(key, isShared)));
+        register(
+                new SiteObjects.Function("pg_advisory_unlock" + suffix, keyTypes, Types.BOOL, false),
+                (key, context) -> context.releaseLock(createSessionLock(key, isShared)));
     }
 
     private void addActivityFunctions() {

@@ -1,8 +1,6 @@
 package dev.ordo.transaction;
 
-import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
-import dev.ordo.storage.Snapshot;
 import java.util.concurrent.TimeUnit;
 
 /** Moves a transaction's snapshot to the latest state while everything that it has read is unchanged. */
@@ -14,13 +12,11 @@ final class SnapshotAdvance {
 
     private final SiteServices site;
     private long lastAttemptNanos;
-    private boolean isPinned;
+    private boolean hasChangedRead;
 
-    /** With isPinned, the snapshot never moves. */
-    SnapshotAdvance(SiteServices site, long snapshotNanos, boolean isPinned) {
+    SnapshotAdvance(SiteServices site, long snapshotNanos) {
         this.site = site;
         this.lastAttemptNanos = snapshotNanos;
-        this.isPinned = isPinned;
     }
 
     boolean isDue(long nowNanos) {
@@ -28,9 +24,8 @@ final class SnapshotAdvance {
     }
 
     boolean isPossible(RecordingTransaction transaction) {
-        return !isPinned
-                && (transaction.isRecording() || !transaction.hasReadRows())
-                && transaction.getOpenCursorCount() == 0
+        return !hasChangedRead
+                && transaction.canMoveSnapshot()
                 && transaction.getReads().size() + transaction.getRangeRowCount() <= MAX_CHECKED_ROW_COUNT;
     }
 
@@ -39,22 +34,8 @@ final class SnapshotAdvance {
         if (!isPossible(transaction)) {
             return false;
         }
-        Snapshot unused = site.store.acquireSnapshot();
-        try {
-            if (!transaction.isRecording() && !Read.isCatalogUnchanged(unused, transaction.getSnapshotSeqno(), mode)) {
-                return false;
-            }
-            for (Read read : transaction.getReads()) {
-                if (!read.isUnchanged(unused, transaction.getSnapshotSeqno(), mode)) {
-                    isPinned = true;
-                    return false;
-                }
-            }
-            unused = transaction.replaceSnapshot(unused);
-            lastAttemptNanos = site.scheduler.getNanoTime();
-            return true;
-        } finally {
-            unused.close();
-        }
+        hasChangedRead = !transaction.tryMoveSnapshot(mode);
+        lastAttemptNanos = site.scheduler.getNanoTime();
+        return !hasChangedRead;
     }
 }

@@ -62,6 +62,9 @@ final class StatementExecutor {
         } catch (RuntimeException | StackOverflowError e) {
             current.failStatement();
             context.endStatement();
+            if (e instanceof StatementAbort abort) {
+                throw abort.error;
+            }
             if (e instanceof SnapshotExpiredException expired) {
                 throw createSnapshotExpiredError(expired);
             }
@@ -158,6 +161,9 @@ final class StatementExecutor {
         current.endStep(context.isDenied() ? null : captured, context.getReplayObstacle());
         if ((captured == null || context.isDenied()) && current.isRecording() && current.isReplayable()) {
             current.conflictReport.addUnreplayableStatement(statement);
+        }
+        if (context.hasCalledSiteFunction() && !context.hasQueriedCatalog()) {
+            reexecution.addSiteFunctionStatement(current, statement);
         }
         if (captured != null && context.isDenied()) {
             reexecution.addDeniedStatement(current, captured);

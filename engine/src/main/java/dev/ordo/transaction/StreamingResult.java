@@ -37,6 +37,7 @@ final class StreamingResult implements StatementResult {
         this.visibleWriteCount = owner.getWriteCount();
         this.reservedByteCount = context.takeReservedByteCount();
         openResults.add(this);
+        owner.countStreamingResults(1);
     }
 
     @Override
@@ -49,6 +50,8 @@ final class StreamingResult implements StatementResult {
         context.allowBlocking();
         try {
             return source.nextRow();
+        } catch (StatementAbort e) {
+            throw e.error;
         } catch (SnapshotExpiredException e) {
             throw StatementExecutor.createSnapshotExpiredError(e);
         } finally {
@@ -78,6 +81,8 @@ final class StreamingResult implements StatementResult {
         source.close();
         memory.release(reservedByteCount);
         reservedByteCount = 0;
-        openResults.remove(this);
+        if (openResults.remove(this)) {
+            owner.countStreamingResults(-1);
+        }
     }
 }

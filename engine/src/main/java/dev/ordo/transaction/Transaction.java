@@ -111,9 +111,9 @@ public final class Transaction {
         checkNoSnapshot();
         snapshotSeqno = snapshot.getSeqno();
         snapshotNanos = site.scheduler.getNanoTime();
-        advance = new SnapshotAdvance(site, snapshotNanos, true);
+        advance = new SnapshotAdvance(site, snapshotNanos);
         snapshot.addHolder();
-        startRecording(snapshot, snapshot, ReadMode.BLOCKING);
+        startRecording(snapshot, snapshot, ReadMode.BLOCKING).pinSnapshot();
     }
 
     /** Returns whether the transaction has written anything. */
@@ -220,8 +220,14 @@ public final class Transaction {
         if (mode == ReadMode.NON_BLOCKING && (prepared.isDdl() || site.longStatements.contains(prepared))) {
             throw WouldBlockException.INSTANCE;
         }
-        QueryResult result = admitAndRun(prepared, parameters, allowsNewColumns, !prepared.isReadOnly(), mode);
+        QueryResult result;
+        try {
+            result = admitAndRun(prepared, parameters, allowsNewColumns, !prepared.isReadOnly(), mode);
+        } finally {
+            context.effects.endStatement();
+        }
         RecordingTransaction current = Objects.requireNonNull(recording);
+        snapshotSeqno = current.getSnapshotSeqno();
         PreparedSql statement = result.getStatement();
         boolean isUpdate = !statement.isReadOnly();
         if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
@@ -238,7 +244,7 @@ public final class Transaction {
         return result;
     }
 
-    /** A query whose current plan may write is admitted again, as an update, before it runs. */
+    /** A query whose current plan may write is admitted again, as an update, before it runs. So is one that restarts. */
     private QueryResult admitAndRun(
             PreparedSql prepared,
             @Nullable Object[] parameters,
@@ -248,11 +254,29 @@ public final class Transaction {
         RecordingTransaction current = admitStatement(isUpdate, mode);
         QueryResult result = executor.<@Nullable QueryResult>runGuarded(current, mode, () -> {
             PlannedExecution planned = executor.planStatement(prepared, allowsNewColumns, current);
-            return isUpdate || planned.getStatement().isReadOnly()
-                    ? runOnCurrentCandidates(planned, parameters, current)
-                    : null;
+            return isUpdate || planned.getStatement().isReadOnly() ? runAttempt(planned, parameters, current) : null;
         });
         return result != null ? result : admitAndRun(prepared, parameters, allowsNewColumns, true, mode);
+    }
+
+    /** Returns null if the statement must restart, on a snapshot that has the writes of a lock's previous holder. */
+    private @Nullable QueryResult runAttempt(
+            PlannedExecution planned, @Nullable Object[] parameters, RecordingTransaction current) {
+        context.setRunningStatement(planned.getStatement());
+        context.effects.beginAttempt();
+        try {
+            QueryResult result = runOnCurrentCandidates(planned, parameters, current);
+            context.effects.checkNoticesRepeated();
+            return result;
+        } catch (StatementAbort e) {
+            if (!context.effects.abortAttempt(e)) {
+                throw e;
+            }
+            current.undoStatement();
+            context.undoStatement();
+            context.lockVisibility.requireCatchUp();
+            return null;
+        }
     }
 
     /** Opens a query on the transaction's present state. Unlike {@link #execute}, it computes no row yet. */
@@ -285,7 +309,8 @@ public final class Transaction {
 
     private RecordingTransaction catchUpWithLocks(ReadMode mode) {
         context.lockVisibility.catchUp(Objects.requireNonNull(recording), mode, this::tryReexecute);
-        return Objects.requireNonNull(recording);
+        snapshotSeqno = Objects.requireNonNull(recording).getSnapshotSeqno();
+        return recording;
     }
 
     /**
@@ -460,6 +485,11 @@ public final class Transaction {
             RecordingTransaction current = Objects.requireNonNull(recording);
             executor.closeStreamingResults();
             current.closeCursors(0);
+            if (hasRunUpdate()) {
+                current.setGrantSnapshot(null); // Certification covers the remaining reads.
+            } else if (options.requestId() != null) {
+                current.disableReplay("it has not used its request id, without which replay must not write");
+            }
             if (context.hasDeferredChecks()) {
                 if (mode == ReadMode.NON_BLOCKING && current.isLarge()) {
                     throw WouldBlockException.INSTANCE;
@@ -503,7 +533,10 @@ public final class Transaction {
     private boolean needsOrder() {
         return hasWrites()
                 || getUsedRequestId() != null
-                || (context.lockVisibility.missesPredecessor() && connection.getTransactionLockCount() > 0);
+                || (recording != null
+                        && !options.isReadOnly()
+                        && context.lockVisibility.missesPredecessor(recording)
+                        && connection.getTransactionLockCount() > 0);
     }
 
     private @Nullable String getUsedRequestId() {
@@ -533,7 +566,10 @@ public final class Transaction {
             current = takeSnapshot(mode);
             snapshotNanos = nowNanos;
             isSnapshotStale = isStale;
-            advance = new SnapshotAdvance(site, nowNanos, isStale);
+            advance = new SnapshotAdvance(site, nowNanos);
+            if (isStale) {
+                current.pinSnapshot();
+            }
         } else if (nowNanos - snapshotNanos > MAX_AGE_NANOS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
