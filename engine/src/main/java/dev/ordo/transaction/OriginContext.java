@@ -573,7 +573,11 @@ final class OriginContext implements ExecutionContext {
     @Override
     public DeferredConstraints getDeferredConstraints() {
         if (deferredConstraints == null) {
-            deferredConstraints = new DeferredConstraints();
+            deferredConstraints = new DeferredConstraints(byteCount -> {
+                if (transaction instanceof RecordingTransaction recording) {
+                    recording.reserveDeferredCheck(byteCount);
+                }
+            });
         }
         return deferredConstraints;
     }

@@ -117,6 +117,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     private final Map<Integer, Long> extraScanCosts = new HashMap<>();
 
+    private long deferredCheckByteCount;
     private long reservedByteCount;
 
     /** Why the read set was given up. The transaction can still read, but not commit a write. */
@@ -661,8 +662,17 @@ final class RecordingTransaction extends BufferedTransaction {
         return Math.max(0, estimateByteCount() - reservedByteCount);
     }
 
+    /** Counts byteCount for a constraint check that is kept until the commit. */
+    void reserveDeferredCheck(int byteCount) {
+        if (!tryReserveMemory(byteCount)) {
+            throw site.memory.createExhaustedError();
+        }
+        deferredCheckByteCount += byteCount;
+    }
+
     private long estimateByteCount() {
-        return (long) VALUE_COPY_COUNT * largestValueBytes
+        return deferredCheckByteCount
+                + (long) VALUE_COPY_COUNT * largestValueBytes
                 + readByteCount
                 + (long) reads.size() * READ_OVERHEAD_BYTES
                 + getWriteByteCount()

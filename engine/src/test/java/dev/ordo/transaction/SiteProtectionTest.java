@@ -164,4 +164,19 @@ class SiteProtectionTest {
                         .state())
                 .isEqualTo(SqlState.OUT_OF_MEMORY);
     }
+
+    @Test
+    void deferredChecksCountTowardTheMemoryBudget() {
+        client.run("CREATE TABLE parents (id int PRIMARY KEY)");
+        client.run("CREATE TABLE children (a %1$s, b %1$s, c %1$s, d %1$s, e %1$s)"
+                .formatted("int REFERENCES parents INITIALLY DEFERRED"));
+        assertThat(client.getSiteMemory().tryReserve(Runtime.getRuntime().maxMemory() / 2 - (10 << 20)))
+                .isTrue();
+        String insert = "INSERT INTO children SELECT %1$s, %1$s, %1$s, %1$s, %1$s FROM generate_series(1, 8000) n";
+
+        client.execute(insert.formatted("1"));
+
+        assertThat(catchError(() -> client.execute(insert.formatted("n"))).state())
+                .isEqualTo(SqlState.OUT_OF_MEMORY);
+    }
 }

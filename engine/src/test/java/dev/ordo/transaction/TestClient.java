@@ -148,4 +148,8 @@ final class TestClient extends SystemClient {
             rollback();
         }
     }
+
+    MemoryBudget getSiteMemory() {
+        return connection.site.memory;
+    }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,26 @@ public final class DeferredConstraints {
         public static final Modes INITIAL = new Modes(null, Map.of());
     }
 
+    private static final int CHECK_OVERHEAD_BYTES = 256;
+    private static final int KEY_CHECK_OVERHEAD_BYTES = 144;
+
     private record CheckKey(int foreignKeyOid, ByteBuffer encodedValues) {}
 
     private final Map<CheckKey, Check> checks = new LinkedHashMap<>();
     private final Set<ByteBuffer> keyChecks = new LinkedHashSet<>();
     private Modes modes = Modes.INITIAL;
     private boolean hasForcedChecks;
+    private final IntConsumer memoryReserver;
+
+    /** Creates the state of a transaction whose size is bounded otherwise. */
+    public DeferredConstraints() {
+        this(_ -> {});
+    }
+
+    /** @param memoryReserver reserves the bytes of each new check until the transaction ends, or throws */
+    public DeferredConstraints(IntConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
+    }
 
     /** Returns whether no check is pending. */
     public boolean isEmpty() {
@@ -44,7 +59,11 @@ public final class DeferredConstraints {
     }
 
     public void addKeyCheck(byte[] prefix) {
-        keyChecks.add(ByteBuffer.wrap(prefix));
+        ByteBuffer key = ByteBuffer.wrap(prefix);
+        if (!keyChecks.contains(key)) {
+            memoryReserver.accept(KEY_CHECK_OVERHEAD_BYTES + prefix.length);
+            keyChecks.add(key);
+        }
     }
 
     /** Returns the pending checks of foreign keys, oldest first. */
@@ -54,7 +73,12 @@ public final class DeferredConstraints {
 
     /** Adds check unless one with the same constraint and encodedValues is pending. */
     public void addCheck(Check check, byte[] encodedValues) {
-        checks.putIfAbsent(new CheckKey(check.foreignKeyOid(), ByteBuffer.wrap(encodedValues)), check);
+        CheckKey key = new CheckKey(check.foreignKeyOid(), ByteBuffer.wrap(encodedValues));
+        if (!checks.containsKey(key)) {
+            memoryReserver.accept(
+                    CHECK_OVERHEAD_BYTES + 3 * encodedValues.length); // The values take up to twice their encoding.
+            checks.put(key, check);
+        }
     }
 
     /** Implements SET CONSTRAINTS for constraintOids, or for all constraints if the list is empty. */

@@ -55,6 +55,12 @@ public final class WireFormat {
             out.writeUtf8(TextFormat.format(type, value, context));
             return;
         }
+        if (type.isSameAs(Types.CHAR)) { // Its text is empty for the byte 0, and an octal escape above 127.
+            String text = (String) value;
+            out.writeByte(
+                    text.isEmpty() ? 0 : text.length() == 1 ? text.charAt(0) : Integer.parseInt(text.substring(1), 8));
+            return;
+        }
         switch (type.kind()) {
             case INTEGER, OBJECT_ID, TIME, TIMESTAMP, TIMESTAMPTZ -> writeInteger(out, (Long) value, type.length());
             case TEXT, PADDED_TEXT, JSON, PSEUDO, ENUM -> out.writeUtf8(TextFormat.format(type, value, context));
@@ -90,6 +96,9 @@ public final class WireFormat {
     }
 
     private static Object decodeBinary(SqlType type, ByteReader in, ValueContext context) {
+        if (type.isSameAs(Types.CHAR) && in.remaining() == 1) {
+            return TextFormat.parse(type, "\\%03o".formatted(in.readByte()), context);
+        }
         return switch (type.kind()) {
             case INTEGER ->
                 type.length() == 8 ? in.readLong() : type.length() == 4 ? (long) in.readInt() : (long) in.readShort();

@@ -72,7 +72,9 @@ final class StoredDefinitionGuard {
                 fragments.add("");
             } else if (catalog.findObject(oid) instanceof SchemaObject object) {
                 if (!(old instanceof SchemaObject oldObject)) {
-                    addFragments(object, fragments);
+                    if (mayCaptureName(object)) {
+                        addFragments(object, fragments);
+                    }
                 } else if (hasOtherSignature(oldObject, object)) {
                     addFragments(object, fragments);
                     addFragments(oldObject, fragments);
@@ -83,6 +85,13 @@ final class StoredDefinitionGuard {
             }
         }
         return fragments;
+    }
+
+    /** Returns false for a new relation or type whose name no relation has had. Stored names of enum types have a schema. */
+    private boolean mayCaptureName(SchemaObject object) {
+        return object instanceof Routine
+                || oldCatalog.getObjects(Schema.class).stream()
+                        .anyMatch(schema -> oldCatalog.hasRelationName(schema.oid(), object.name()));
     }
 
     private static void addFragments(SchemaObject object, Set<String> fragments) {

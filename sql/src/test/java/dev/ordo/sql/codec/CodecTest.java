@@ -119,4 +119,19 @@ class CodecTest {
         KeyCodec.encode(out, type, value, isDescending, isNullsFirst);
         return out.toByteArray();
     }
+
+    @Test
+    void binaryCharIsAlwaysOneByte() {
+        for (int code = 0; code < 256; code++) {
+            byte[] bytes = {(byte) code};
+            ByteWriter out = new ByteWriter();
+            WireFormat.encode(
+                    Types.CHAR,
+                    true,
+                    WireFormat.decode(Types.CHAR, true, bytes, SampleValues.CONTEXT),
+                    out,
+                    SampleValues.CONTEXT);
+            assertThat(out.toByteArray()).isEqualTo(bytes);
+        }
+    }
 }
