@@ -5,6 +5,7 @@ import dev.ordo.session.replication.RelationEncoder;
 import dev.ordo.session.replication.ReplicationCommand;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
@@ -68,6 +69,11 @@ public final class ChangeSender {
 
     /** The current transaction's rewrites that are sent as updates or, as in PostgreSQL, not at all. */
     private final Map<Integer, StreamRecord.Rewrite> untruncatedRewritesByOid = new HashMap<>();
+
+    /** The tables that the current transaction redefines, and those of them that it sends without their new primary key. */
+    private final Set<Integer> redefinedTableOids = new HashSet<>();
+
+    private final Set<Integer> rekeyedTableOids = new HashSet<>();
 
     private ByteWriter message = new ByteWriter();
 
@@ -247,8 +253,8 @@ public final class ChangeSender {
             }
             switch (streamRecord) {
                 case StreamRecord.Redefinition(int tableOid) -> {
-                    encodersByOid.remove(tableOid);
-                    describedOids.remove(tableOid);
+                    forgetDefinition(tableOid);
+                    redefinedTableOids.add(tableOid);
                 }
                 case StreamRecord.Rewrite rewrite -> {
                     if ((rewrite.keepsKeys() && !rewrite.isTruncatable())
@@ -289,6 +295,9 @@ public final class ChangeSender {
             }
             hasSentBegin = false;
             untruncatedRewritesByOid.clear();
+            rekeyedTableOids.forEach(this::forgetDefinition);
+            rekeyedTableOids.clear();
+            redefinedTableOids.clear();
             sentPosition = readPosition;
         }
     }
@@ -324,6 +333,11 @@ public final class ChangeSender {
         return encoder;
     }
 
+    private void forgetDefinition(int tableOid) {
+        encodersByOid.remove(tableOid);
+        describedOids.remove(tableOid);
+    }
+
     private RelationEncoder getEncoder(int tableOid, long transactionStart, Snapshot snapshot) {
         RelationEncoder encoder = encodersByOid.get(tableOid);
         if (encoder == null) {
@@ -331,11 +345,17 @@ public final class ChangeSender {
                 encodersByOid.clear();
                 cachedLabelCount = 0;
             }
+            PublishedTable published = StreamLog.readTable(snapshot, tableOid, transactionStart);
+            if (redefinedTableOids.contains(tableOid)
+                    && StreamLog.mayHaveAddedKey(snapshot, published.table(), transactionStart)) {
+                rekeyedTableOids.add(tableOid);
+            }
             encoder = new RelationEncoder(
-                    StreamLog.readTable(snapshot, tableOid, transactionStart),
+                    published,
                     PublicationHistory.resolveNames(
                             snapshot, slots.loadCatalog(snapshot), command.publicationNames(), transactionStart),
                     command.isBinary(),
+                    rekeyedTableOids.contains(tableOid),
                     block.valueContext);
             encodersByOid.put(tableOid, encoder);
             cachedLabelCount += encoder.countEnumLabels();

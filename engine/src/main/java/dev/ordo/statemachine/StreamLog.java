@@ -1,13 +1,16 @@
 package dev.ordo.statemachine;
 
 import com.google.common.base.Preconditions;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.PublishedTable;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
+import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -94,6 +97,22 @@ public final class StreamLog {
             Preconditions.checkState(rows.next(), "the stream has no definition of tableOid=%s", tableOid);
             return PublishedTable.decode(rows.getValue());
         }
+    }
+
+    /**
+     * Returns whether the transaction at transactionStart, which has redefined table, may have added its primary key
+     * without a rewrite. The rows that it has changed before that need not be unique in the key.
+     */
+    public static boolean mayHaveAddedKey(StoreReader state, Table table, long transactionStart) {
+        Index key = table.findIdentityIndex();
+        if (key == null || table.isClustered(key)) {
+            return false;
+        }
+        VersionedValue previous = state.get(createTableKey(table.oid(), transactionStart), ReadMode.BLOCKING);
+        Index previousKey = previous == null
+                ? null
+                : PublishedTable.decode(previous.value()).table().findPrimaryKey();
+        return previousKey == null || previousKey.oid() != key.oid();
     }
 
     static void putPart(

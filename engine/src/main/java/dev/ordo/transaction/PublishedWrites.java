@@ -49,6 +49,8 @@ final class PublishedWrites {
                     transaction.orderedStorageIds.add(table.storageId());
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);
+                } else if (!wasEmpty(oldTable)) {
+                    checkTruncationPublished(table); // Its rows were deleted, and it has got a primary key.
                 }
             }
         }

@@ -78,6 +78,8 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("I 40");
         assertThat(readTransaction()).containsExactly("U 1 7.00");
         assertThat(readTransaction()).containsExactly("I 5");
+        assertThat(client.query("DELETE FROM payments; ALTER TABLE payments ADD PRIMARY KEY (amount)"))
+                .contains("E:0A000");
         assertThat(client.query("INSERT INTO payments VALUES (6); ALTER TABLE payments ALTER amount TYPE text"))
                 .contains("E:0A000");
     }
@@ -112,6 +114,19 @@ class ChangeSenderTest extends ServerFixture {
                     hall int GENERATED ALWAYS AS (gate / 10) STORED, PRIMARY KEY (bucket, hall, id))""", "INSERT INTO scans VALUES (17, 42)");
         startStream("sales");
         assertThat(readTransaction()).containsExactly("I 17 42 4");
+    }
+
+    @Test
+    void deletionBeforeANewPrimaryKeyNamesTheWholeRow() throws IOException {
+        runTransactions(
+                "DROP PUBLICATION sales; CREATE TABLE bookings (id int NOT NULL, note text)",
+                "INSERT INTO bookings SELECT generate_series(1, 100100); INSERT INTO bookings VALUES (5, 'duplicate'), (0, 'last')",
+                "CREATE PUBLICATION sales FOR TABLE bookings",
+                "BEGIN; DELETE FROM bookings WHERE note = 'duplicate'; ALTER TABLE bookings ADD PRIMARY KEY (id); COMMIT",
+                "DELETE FROM bookings WHERE id = 0");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("D 5 duplicate");
+        assertThat(readTransaction()).containsExactly("D 0");
     }
 
     private void createReferencingRow() throws IOException {

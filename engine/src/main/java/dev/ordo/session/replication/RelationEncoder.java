@@ -50,7 +50,11 @@ public final class RelationEncoder {
     private final int[] sentColumnIndexes;
 
     public RelationEncoder(
-            PublishedTable published, List<String> publicationNames, boolean isBinary, ValueContext context) {
+            PublishedTable published,
+            List<String> publicationNames,
+            boolean isBinary,
+            boolean sendsWholeOldRows,
+            ValueContext context) {
         this.published = published;
         this.table = published.table();
         this.layout = new TableLayout(table);
@@ -62,7 +66,7 @@ public final class RelationEncoder {
         this.isBinary = isBinary;
         this.context = context;
         Index identity = table.findIdentityIndex();
-        this.hasFullIdentity = identity == null;
+        this.hasFullIdentity = identity == null || sendsWholeOldRows;
         List<Column> columns = table.columns();
         this.decodingExpansion =
                 columns.stream().map(Column::type).anyMatch(type -> type.isArray() || type.kind() == TypeKind.JSONB)
