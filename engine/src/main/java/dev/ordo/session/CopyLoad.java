@@ -18,6 +18,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.transaction.ContinuedStatement;
 import dev.ordo.transaction.Transaction;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,7 @@ final class CopyLoad {
     private final List<ResultColumn> columns;
     private final CopyRowDecoder decoder;
     private final SessionValueContext valueContext;
+    private final ContinuedStatement statement = new ContinuedStatement();
 
     /** The rows of the current part in the encoding of {@link ValueCodec}, to repeat it after a conflict. */
     private final ByteWriter partRows = new ByteWriter();
@@ -107,7 +109,7 @@ final class CopyLoad {
     }
 
     long getBufferBytes() {
-        return decoder.getBufferBytes() + partRows.array().length;
+        return decoder.getBufferBytes() + partRows.array().length + (inserter == null ? 0 : inserter.getHeldBytes());
     }
 
     boolean isCommittingPart() {
@@ -148,8 +150,8 @@ final class CopyLoad {
         }
         Transaction transaction = block.beginStatement();
         RowInserter partInserter = inserter != null ? inserter : openNextPart(transaction);
-        isCommittingPart = transaction.runOperation(
-                (keyspace, sqlContext) -> insertRows(partInserter, transaction, keyspace, sqlContext), true, mode);
+        isCommittingPart = transaction.continueOperation(
+                statement, (keyspace, sqlContext) -> insertRows(partInserter, transaction, keyspace, sqlContext));
         block.endStatement();
         if (isCommittingPart) {
             return run(mode);
@@ -176,21 +178,16 @@ final class CopyLoad {
         }
         inserter = opened;
         skippedRowCount = committedSkippedRowCount;
-        return transaction.runOperation(
-                (_, _) -> {
-                    ByteReader in = new ByteReader(partRows.toByteArray());
-                    for (long index = committedRowCount; index < rowCount; index++) {
-                        @Nullable Object[] row = new Object[columns.size()];
-                        Arrays.setAll(
-                                row,
-                                column -> ValueCodec.decode(
-                                        in, columns.get(column).type()));
-                        skippedRowCount += opened.insertRow(row) ? 0 : 1;
-                    }
-                    return opened;
-                },
-                true,
-                ReadMode.BLOCKING);
+        return transaction.continueOperation(statement, (_, _) -> {
+            ByteReader in = new ByteReader(partRows.toByteArray());
+            for (long index = committedRowCount; index < rowCount; index++) {
+                @Nullable Object[] row = new Object[columns.size()];
+                Arrays.setAll(
+                        row, column -> ValueCodec.decode(in, columns.get(column).type()));
+                skippedRowCount += opened.insertRow(row) ? 0 : 1;
+            }
+            return opened;
+        });
     }
 
     /** Returns whether a part is ready to commit. */

@@ -84,6 +84,7 @@ final class OriginContext implements ExecutionContext {
     // The state of the current statement.
     private long statementStartNanos;
     private long noticeByteCount;
+    private @Nullable ContinuedStatement continuedStatement;
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean hasSideEffects;
@@ -166,6 +167,23 @@ final class OriginContext implements ExecutionContext {
         long byteCount = reservedByteCount;
         reservedByteCount = 0;
         return byteCount;
+    }
+
+    /** Runs work with the timestamps of statement, and within its limit on notices. */
+    <T extends @Nullable Object> T continueStatement(ContinuedStatement statement, Supplier<T> work) {
+        if (statement.transactionTimestamp == 0) {
+            statement.transactionTimestamp = getTransactionTimestamp();
+            statement.statementTimestamp = getStatementTimestamp();
+        }
+        continuedStatement = statement;
+        statementTimestamp = statement.statementTimestamp;
+        noticeByteCount = statement.noticeByteCount;
+        try {
+            return work.get();
+        } finally {
+            continuedStatement = null;
+            statement.noticeByteCount = noticeByteCount;
+        }
     }
 
     /** Lets a streaming result continue on a worker. */
@@ -378,7 +396,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public long getTransactionTimestamp() {
-        return transactionTimestamp;
+        return continuedStatement != null ? continuedStatement.transactionTimestamp : transactionTimestamp;
     }
 
     @Override

@@ -329,6 +329,14 @@ public final class Transaction {
         return result;
     }
 
+    /** As {@link #runOperation}, for an update that is one of several which make up statement. */
+    public <T extends @Nullable Object> T continueOperation(ContinuedStatement statement, Operation<T> operation) {
+        return runOperation(
+                (keyspace, _) -> context.continueStatement(statement, () -> operation.run(keyspace, context)),
+                true,
+                ReadMode.BLOCKING);
+    }
+
     /** Throws unless the site may send more rows of an earlier result. It marks them if they are stale. */
     public void checkFetchAllowed() {
         if (gate.checkOpen(options, true, false) || isSnapshotStale) {

@@ -143,4 +143,53 @@ class LargeCopyTest extends ServerFixture {
         assertThat(client.queryRows("SELECT kind, count(*) FROM calls GROUP BY kind ORDER BY kind"))
                 .containsExactly("AFTER ROW|6", "AFTER STATEMENT|1", "BEFORE ROW|44", "BEFORE STATEMENT|1");
     }
+
+    @Test
+    void allPartsHaveTheSameTimestamps() throws IOException {
+        client.queryRows(
+                "ALTER TABLE notes ADD began timestamptz DEFAULT now(), ADD sent timestamptz DEFAULT statement_timestamp()");
+        sendRowsAndAwaitStaging();
+
+        assertThat(completeCopy("")).containsExactly("C:COPY " + ROW_COUNT, "Z:I");
+        assertThat(client.queryRows("SELECT DISTINCT began, sent FROM notes")).hasSize(1);
+    }
+
+    @Test
+    void defaultThatReadsATableIsCertified() throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION get_sold() RETURNS int STABLE LANGUAGE sql AS 'SELECT sold FROM seats';
+                ALTER TABLE notes ADD sold int DEFAULT get_sold()""");
+        sendRows();
+        otherClient.queryRows("UPDATE seats SET sold = 1");
+
+        assertThat(completeCopy("0\tlast\n")).containsExactly("E:40001", "Z:I");
+    }
+
+    /** Runs a COPY of ROW_COUNT rows into a table with a row trigger. */
+    private List<String> copyWithTrigger(String timing, String body) throws IOException {
+        client.queryRows(
+                "CREATE FUNCTION handle_note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s END$$".formatted(body));
+        client.queryRows("CREATE TRIGGER handle_note %s INSERT ON notes FOR EACH ROW EXECUTE FUNCTION handle_note()"
+                .formatted(timing));
+        sendRows();
+        return completeCopy("");
+    }
+
+    @Test
+    void noticesOfAllBatchesShareOneLimit() throws IOException {
+        assertThat(copyWithTrigger("BEFORE", "RAISE NOTICE '%', NEW.body; RETURN NULL;"))
+                .hasSizeLessThan(8)
+                .endsWith("N:01000", "C:COPY 0", "Z:I");
+    }
+
+    @Test
+    void rowsHeldForTriggersCountTowardTheMemoryBudget() throws IOException {
+        server.engine
+                .getEngine()
+                .createMemoryReservation()
+                .resize(Runtime.getRuntime().maxMemory() / 2 - (80 << 20));
+        client.queryRows("BEGIN");
+
+        assertThat(copyWithTrigger("AFTER", "RETURN NULL;")).containsExactly("E:53200", "Z:E");
+    }
 }

@@ -20,7 +20,10 @@ public interface RowInserter {
 
     int getTableOid();
 
-    /** Returns false if a default or a trigger may write to other tables, or a check of the rows is pending. */
+    /** Returns the memory that the statement holds until {@link #finish}, such as the rows for its AFTER triggers. */
+    long getHeldBytes();
+
+    /** Returns false if a default or a trigger may use other tables, or a check of the rows is pending. */
     boolean canBeStaged();
 
     /** Inserts a row, unless a trigger skips it, and returns whether it has. The inserter applies the columns' type modifiers, and does not keep values. */

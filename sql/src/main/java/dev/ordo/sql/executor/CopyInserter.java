@@ -11,7 +11,7 @@ public final class CopyInserter implements RowInserter {
     private final TableWriter writer;
     private final List<Column> columns;
     private final Scalar[] values;
-    private final boolean callsVolatileRoutine;
+    private final boolean mayUseOtherTables;
     private final TableTriggers.@Nullable Selection triggers;
     private final Execution execution;
 
@@ -24,13 +24,13 @@ public final class CopyInserter implements RowInserter {
             TableWriter writer,
             List<Column> columns,
             Scalar[] values,
-            boolean callsVolatileRoutine,
+            boolean mayUseOtherTables,
             TableTriggers.@Nullable Selection triggers,
             Execution execution) {
         this.writer = writer;
         this.columns = columns;
         this.values = values;
-        this.callsVolatileRoutine = callsVolatileRoutine;
+        this.mayUseOtherTables = mayUseOtherTables;
         this.triggers = triggers;
         this.execution = execution;
         if (triggers != null) {
@@ -51,8 +51,13 @@ public final class CopyInserter implements RowInserter {
     }
 
     @Override
+    public long getHeldBytes() {
+        return execution.getReservedBytes();
+    }
+
+    @Override
     public boolean canBeStaged() {
-        return !callsVolatileRoutine && triggers == null && !StatementEvents.hasPending(execution);
+        return !mayUseOtherTables && triggers == null && !StatementEvents.hasPending(execution);
     }
 
     @Override

@@ -288,6 +288,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
         return context.createSpillFile();
     }
 
+    long getReservedBytes() {
+        return reservedBytes;
+    }
+
     /** Adds byteCount, which is negative for a release, to the memory that the statement holds. */
     public void chargeMemory(long byteCount) {
         memoryBytes += byteCount;

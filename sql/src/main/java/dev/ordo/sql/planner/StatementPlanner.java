@@ -226,7 +226,7 @@ public final class StatementPlanner {
                 writer,
                 columns,
                 SourcePlanner.toArray(values),
-                binder.callsVolatileRoutine,
+                binder.callsVolatileRoutine || binder.stableCallCount > 0,
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 execution);
     }
