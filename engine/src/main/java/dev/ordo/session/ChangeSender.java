@@ -56,6 +56,9 @@ public final class ChangeSender {
     /** For this long, the sender waits for memory that other consumers and transactions hold. */
     private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** Finding the start reads whole parts without a reservation, and after a failure all consumers start at once. */
+    private static final Object SEEK_LOCK = new Object();
+
     /** Each encoder has its own copy of its table's enums. */
     private static final int MAX_CACHED_LABEL_COUNT = 20_000;
 
@@ -123,6 +126,12 @@ public final class ChangeSender {
         this.lease = lease;
         this.command = command;
         this.memory = context.engine.createMemoryReservation();
+        synchronized (SEEK_LOCK) {
+            seekStartPosition();
+        }
+    }
+
+    private void seekStartPosition() {
         try (Snapshot snapshot = slots.acquireSnapshot()) {
             checkCatalog(snapshot);
             long endPosition = StreamLog.readEndPosition(snapshot);

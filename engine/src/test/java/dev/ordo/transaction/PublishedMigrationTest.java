@@ -1,0 +1,75 @@
+package dev.ordo.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
+import dev.ordo.storage.Snapshot;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Random transactions of DDL and DML have the same effect with a publication as without, and their stream yields their rows. */
+class PublishedMigrationTest {
+    private static final List<String> STATEMENTS = List.of(
+            "INSERT INTO seats (id, price) VALUES (#, '#') ON CONFLICT DO NOTHING",
+            "INSERT INTO seats (id, price) VALUES (# + 10, '1') ON CONFLICT DO NOTHING",
+            "UPDATE seats SET price = '#' WHERE id < #",
+            "UPDATE seats SET id = id + 20 WHERE id = #",
+            "DELETE FROM seats WHERE id = #",
+            "DELETE FROM seats",
+            "TRUNCATE seats",
+            "SELECT setval('tickets', # + 1)",
+            "ALTER TABLE seats ALTER price TYPE text",
+            "ALTER TABLE seats ALTER price TYPE int USING price::int",
+            "ALTER TABLE seats ALTER id TYPE int USING id + 1",
+            "ALTER TABLE seats ADD IF NOT EXISTS class int DEFAULT #",
+            "ALTER TABLE seats DROP IF EXISTS class",
+            "ALTER TABLE seats DROP CONSTRAINT IF EXISTS seats_pkey",
+            "ALTER TABLE seats DROP CONSTRAINT IF EXISTS seats_pkey, ADD PRIMARY KEY (id)",
+            "CREATE INDEX IF NOT EXISTS by_price ON seats (price)",
+            "DROP INDEX IF EXISTS by_price");
+
+    @Test
+    void streamAndRowsAgree() {
+        VirtualCluster cluster = new VirtualCluster(1);
+        TestClient publisher = cluster.connect(1);
+        TestClient reference = new VirtualCluster(1).connect(1);
+        for (TestClient client : List.of(publisher, reference)) {
+            client.run("CREATE TABLE seats (id int PRIMARY KEY, price int)");
+            client.run("CREATE SEQUENCE tickets");
+        }
+        publisher.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+        StreamCopy copy;
+        try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot()) {
+            copy = new StreamCopy(snapshot);
+        }
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 400; round++) {
+            List<String> statements = random.ints(random.nextInt(1, 7), 0, STATEMENTS.size())
+                    .mapToObj(index -> STATEMENTS.get(index).replace("#", String.valueOf(random.nextInt(6))))
+                    .toList();
+            assertThat(runTransaction(publisher, statements))
+                    .as("%s", statements)
+                    .isEqualTo(runTransaction(reference, statements));
+            try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot()) {
+                copy.advanceTo(snapshot);
+            }
+        }
+        assertThat(copy.getChangeCount()).isGreaterThan(100);
+    }
+
+    /** Returns the rows after the transaction, or its SQLSTATE. */
+    private static List<String> runTransaction(TestClient client, List<String> statements) {
+        try {
+            statements.forEach(client::execute);
+            client.commit();
+        } catch (SqlException e) {
+            client.rollback();
+            return List.of(e.code());
+        }
+        return client.run("SELECT seats::text FROM seats ORDER BY 1");
+    }
+}
