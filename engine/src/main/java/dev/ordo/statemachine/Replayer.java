@@ -81,7 +81,7 @@ public final class Replayer {
 
     private void requireClusterVersion(int minVersion, String reason) {
         if (clusterVersion.getAsInt() < minVersion) {
-            throw new IllegalStateException(
+            throw new UndecidableEntryException(
                     ("cannot replay a transaction as the release of clusterVersion=%d does: %s. Upgrade step: run the previous"
                                     + " release at this site until it is current, call ordo_set_replay(false), upgrade all sites,"
                                     + " then call ordo_set_replay(true)")

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.DeliveryListener;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.UndecidableEntryException;
 import dev.ordo.storage.Store;
 import dev.ordo.transaction.Engine;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,10 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final EntrySkip skip;
     private final PublicationListener publicationListener;
     private final BiConsumer<String, Boolean> stateTransferStarter;
+
+    /** Supplies the highest seqno that a possible donor has applied. */
+    private final LongSupplier donorSeqno;
+
     private final ExecutorService decodeThread;
     private final ExecutorService prefetchThreads;
     private final ExecutorService applyThread;
@@ -90,6 +96,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             EntrySkip skip,
             PublicationListener publicationListener,
             BiConsumer<String, Boolean> stateTransferStarter,
+            LongSupplier donorSeqno,
             int prefetchThreadCount,
             SiteThreads threads) {
         this.engine = engine;
@@ -97,6 +104,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         this.skip = skip;
         this.publicationListener = publicationListener;
         this.stateTransferStarter = stateTransferStarter;
+        this.donorSeqno = donorSeqno;
         decodeThread = threads.createCommitPathThread("decode");
         prefetchThreads = new ThreadPoolExecutor(
                 prefetchThreadCount,
@@ -243,8 +251,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 String obstacle = tryApplyEntry(slot);
                 if (obstacle != null) {
                     progress = null;
-                    LOGGER.warn(
-                            "This site must copy another's rows, or restart with a larger memory.budget: {}", obstacle);
+                    LOGGER.warn("This site must copy another's rows: {}", obstacle);
                     stateTransferStarter.accept(obstacle, false);
                     return;
                 }
@@ -285,10 +292,15 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         try {
             String shortage = engine.findHeapShortage(slot.decoded().join(), heapBytes);
             if (shortage != null) {
-                return shortage;
+                return shortage + "; a larger memory.budget avoids the copy";
             }
             engine.applyEntry(slot.decoded().join());
         } catch (RuntimeException | Error failure) {
+            if (failure instanceof UndecidableEntryException
+                    && donorSeqno.getAsLong() >= slot.entry().seqno()) {
+                return "only an earlier release can decide the entry with seqno="
+                        + slot.entry().seqno();
+            }
             LOGGER.error("Cannot apply the entry with seqno={}", slot.entry().seqno());
             skip.failedEntry.recordFailure(slot.entry().seqno());
             throw failure;

@@ -134,6 +134,7 @@ final class Replica implements Node, Follower.Listener {
                 new EntrySkip(directory.getPath(), 0, List.of(), List::of),
                 appliedLog::appendEntries,
                 (reason, _) -> transfer.start(reason),
+                () -> Long.MAX_VALUE, // The upstream sends only what it has applied.
                 Math.max(4, configuration.getCpuCount()),
                 threads);
         closer.register(pipeline::close);

@@ -202,6 +202,7 @@ final class Site implements Node, SiteMonitor.Source {
                     }
                 },
                 recovery::requireStateTransfer,
+                this::findHighestAppliedSeqno,
                 Math.max(4, configuration.getCpuCount()),
                 threads);
         closer.register(scheduler::close);
@@ -295,6 +296,13 @@ final class Site implements Node, SiteMonitor.Source {
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
                 configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private long findHighestAppliedSeqno() {
+        return protocolThread.getStatus().peers().stream()
+                .mapToLong(BroadcastStatus.PeerStatus::appliedSeqno)
+                .max()
+                .orElse(0);
     }
 
     private List<Integer> listPeerIds(int siteId) {

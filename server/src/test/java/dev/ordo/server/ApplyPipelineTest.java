@@ -10,14 +10,21 @@ import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.Read;
+import dev.ordo.statemachine.Step;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ApplyPipelineTest {
     private static final int ENTRY_BYTES = 5 << 20;
+    private static final byte[] CLUSTER_RECORD_KEY = {0, 0x56};
     private static final long SKIPPED_SEQNO = 13;
     private static final byte[] BARRIER_PAYLOAD =
             MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Barrier()));
@@ -38,6 +46,9 @@ class ApplyPipelineTest {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final SiteThreads threads = new SiteThreads(failures::add);
     private final SystemScheduler scheduler = new SystemScheduler("test", threads);
+    private final List<String> transferReasons = new CopyOnWriteArrayList<>();
+    private volatile long donorSeqno;
+    private int clusterVersion = ClusterRecord.SUPPORTED_VERSION;
     private MemoryStore store;
     private ApplyPipeline pipeline;
     private byte[] payload;
@@ -56,13 +67,27 @@ class ApplyPipelineTest {
         store = new MemoryStore();
         skip = new EntrySkip(directory, skippedSeqno, List.of(4), () -> List.of(2, 3, 4));
         Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
+        MemoryStore foundingStore = store;
+        store = new MemoryStore();
+        store.getWriter().beginEntry(1);
+        try (Cursor rows = foundingStore.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+            while (rows.next()) {
+                byte[] value = rows.getValue().clone();
+                if (Arrays.equals(rows.getKey(), CLUSTER_RECORD_KEY)) {
+                    value[1] = (byte) clusterVersion;
+                }
+                store.getWriter().put(rows.getKey(), value);
+            }
+        }
+        store.getWriter().publish();
         SplittableRandom random = new SplittableRandom(1);
         byte[] command = new byte[ENTRY_BYTES];
         random.nextBytes(command);
         payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(command)));
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
         Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
-        pipeline = new ApplyPipeline(engine, store, skip, _ -> {}, (_, _) -> {}, 1, threads);
+        pipeline = new ApplyPipeline(
+                engine, store, skip, _ -> {}, (reason, _) -> transferReasons.add(reason), () -> donorSeqno, 1, threads);
         pipeline.deliverOptimistic(new Entry(2, 0, 0, new Rejoin(1, 1)));
     }
 
@@ -84,6 +109,38 @@ class ApplyPipelineTest {
             pipeline.deliverUniform(seqno + 2);
             waitForPublication(seqno + 2);
         }
+        pipeline.close();
+    }
+
+    @Test
+    void copiesRowsPastAnEntryOfAnEarlierReleaseOnlyIfADonorHasAppliedIt() {
+        clusterVersion = 1;
+        pipeline.close();
+        donorSeqno = 2;
+        applyConflictingCommit();
+        assertThat(failures.removeFirst()).hasMessageContaining("clusterVersion=1");
+        donorSeqno = 3;
+        applyConflictingCommit();
+        assertThat(transferReasons).containsExactly("only an earlier release can decide the entry with seqno=3");
+        assertThat(store.getPublishedSeqno()).isEqualTo(2);
+    }
+
+    private void applyConflictingCommit() {
+        startPipeline(0);
+        Step conflictingStep = new Step(
+                new Invocation(1, null, new byte[0], new long[0], null, false, false, null),
+                List.of(Read.ofKey(Read.Kind.VALUE, CLUSTER_RECORD_KEY)),
+                List.of());
+        payload = MessageCodec.encodeBatch(
+                1, MessageCodec.encodeMessage(new Message.Commit(1, 0, null, List.of(conflictingStep), 0, 0)));
+        pipeline.deliverUniform(2);
+        waitForPublication(2);
+        deliverPayloads(3, 3);
+        pipeline.deliverUniform(3);
+        await().pollInSameThread().until(() -> {
+            pipeline.flush();
+            return failures.size() + transferReasons.size() > 0;
+        });
         pipeline.close();
     }
 
