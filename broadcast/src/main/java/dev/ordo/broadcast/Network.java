@@ -12,6 +12,11 @@ public interface Network {
      */
     void send(int destinationSiteId, Channel channel, byte[] frame);
 
+    /** Returns false while some channel to the site is known to have no connection, so that its frames are dropped. */
+    default boolean isConnected(int siteId) {
+        return true;
+    }
+
     /** Announces the latest configuration in the log, whose sites must become reachable. It may not be stable yet. */
     void updateConfiguration(Configuration configuration);
 }

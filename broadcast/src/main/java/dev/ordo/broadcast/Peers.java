@@ -109,7 +109,9 @@ final class Peers {
         }
         boolean hasChanged = false;
         for (Peer peer : peers) {
-            int relaySiteId = isLinkReliable(peer) ? 0 : findRelay(peer);
+            // Heartbeats confirm only their own channel. The others may still be dialing after a partition.
+            boolean isDialing = peer.relaySiteId != 0 && !network.isConnected(peer.id);
+            int relaySiteId = isLinkReliable(peer) && !isDialing ? 0 : findRelay(peer);
             boolean isConnected = peer.isAlive() && (peer.report.hears(site.id) || relaySiteId != 0);
             if (relaySiteId != peer.relaySiteId || (isConnected && !peer.isConnected)) {
                 peer.routeChangedNanos = site.getNowNanos();

@@ -124,6 +124,11 @@ final class PeerNetwork implements Network, AutoCloseable {
         transport.send(destinationSiteId, lane, BROADCAST_TOPIC, frame);
     }
 
+    @Override
+    public boolean isConnected(int siteId) {
+        return transport.isConnected(siteId);
+    }
+
     /** Sends a small message from any thread. */
     void sendMessage(int peerId, int topic, byte[] message) {
         protocolThread.post(_ -> transport.send(peerId, Lane.CONTROL, topic, message));

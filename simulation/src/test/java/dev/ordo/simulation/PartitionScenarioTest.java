@@ -70,6 +70,21 @@ class PartitionScenarioTest {
                 .containsExactly(2, 0);
     }
 
+    @Test
+    void keepsTheRelayUntilAllChannelsOfAHealedLinkAreConnected() {
+        Scenario scenario = Scenario.start(3);
+        scenario.network.cut(1, 3);
+        scenario.loop.runFor(5 * SECOND);
+        long relayedMillis = scenario.measureWorstLatencyMillis(() -> {}, SECOND, 1, 2, 3);
+
+        assertThat(scenario.measureWorstLatencyMillis(
+                        () -> scenario.network.redialLink(1, 3, 1100 * MILLISECOND), 3 * SECOND, 1, 2, 3))
+                .isLessThan(relayedMillis + 50);
+        assertThat(scenario.getStatus(3).peers())
+                .extracting(PeerStatus::relaySiteId)
+                .containsOnly(0);
+    }
+
     /** The quorum-loss case: the sequencer is alive, but only site 5 is connected to a majority. */
     @Test
     void electsOnlyWellConnectedSite() {

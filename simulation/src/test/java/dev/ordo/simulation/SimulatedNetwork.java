@@ -43,6 +43,7 @@ final class SimulatedNetwork {
     /** By site id, or null. */
     private final Impairment[] impairments = new Impairment[MAX_SITE_COUNT + 1];
 
+    private final long[][] dialEndNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
     private final long[][] queueEndNanos = new long[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
 
     private final long[] uplinkBytesPerSecond = new long[MAX_SITE_COUNT + 1];
@@ -59,6 +60,17 @@ final class SimulatedNetwork {
 
     void cutChannel(int sourceId, int destinationId, Channel channel) {
         isCut[sourceId][destinationId][channel.ordinal()] = true;
+    }
+
+    /** Restores the control channel of a link now, and its other channels after dialNanos. Both ends know of that. */
+    void redialLink(int firstId, int secondId, long dialNanos) {
+        restore(firstId, secondId);
+        dialEndNanos[firstId][secondId] = loop.getNowNanos() + dialNanos;
+        dialEndNanos[secondId][firstId] = loop.getNowNanos() + dialNanos;
+    }
+
+    boolean isDialing(int sourceId, int destinationId) {
+        return loop.getNowNanos() < dialEndNanos[sourceId][destinationId];
     }
 
     void cutOneWay(int sourceId, int destinationId) {
@@ -130,6 +142,9 @@ final class SimulatedNetwork {
             transmissionCounts[sourceId][destinationId]++;
         }
         if (isCut[sourceId][destinationId][channel.ordinal()] || loop.drawChance(lossProbability)) {
+            return;
+        }
+        if (channel != Channel.CONTROL && isDialing(sourceId, destinationId)) {
             return;
         }
         long baseNanos = delayNanos[sourceId][destinationId];

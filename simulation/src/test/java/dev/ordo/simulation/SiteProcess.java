@@ -126,6 +126,11 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     }
 
     @Override
+    public boolean isConnected(int siteId) {
+        return !cluster.network.isDialing(site.id, siteId);
+    }
+
+    @Override
     public void send(int destinationSiteId, Channel channel, byte[] frame) {
         if (frame.length > MAX_FRAME_BYTES || destinationSiteId == site.id) {
             throw new AssertionError("invalid frame: length=%d, siteId=%d".formatted(frame.length, destinationSiteId));
