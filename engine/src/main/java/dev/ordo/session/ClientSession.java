@@ -317,6 +317,19 @@ public final class ClientSession implements AutoCloseable {
         }
     }
 
+    /** Returns whether the suspended operation may fail for lack of a worker: it has no effect yet, and releases nothing. */
+    public boolean isRefusable() {
+        return replication == null
+                && !copyCommands.isLoading()
+                && !runner.hasStartedWork()
+                && !block.isCommittingOrHoldingLocks();
+    }
+
+    /** Fails the suspended operation, which {@link #isRefusable}. */
+    public void refuseOperation(SqlException error) {
+        fail(error);
+    }
+
     /** Returns the running change stream, or null. It takes the client's messages while the session is suspended. */
     public @Nullable ChangeSender getChangeSender() {
         return replication == null ? null : replication.getSender();

@@ -55,6 +55,10 @@ final class CopyCommands {
         return suspension;
     }
 
+    boolean isLoading() {
+        return load != null;
+    }
+
     /** Returns the running COPY FROM. */
     CopyLoad getLoad() {
         return requireNonNull(load);

@@ -79,6 +79,11 @@ final class PortalRunner {
         return runningPortal;
     }
 
+    /** Returns whether the running portal has a result, or is a schema change of several transactions. */
+    boolean hasStartedWork() {
+        return schemaChange != null || (runningPortal != null && runningPortal.result != null);
+    }
+
     /** Ends the execution of the running portal, if there is one. */
     void endPortal(boolean hasFailed) {
         Portal portal = runningPortal;

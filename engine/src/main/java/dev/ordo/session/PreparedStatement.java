@@ -3,6 +3,7 @@ package dev.ordo.session;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ record PreparedStatement(
             String text,
             StatementStatistics.@Nullable Entry statistics) {
         this(sql, command, parameterTypes, positionOffset, text, statistics, SessionMemory.estimateLongText(text));
+    }
+
+    long getLargePlanBytes() {
+        return sql == null ? 0 : HeapEstimates.getLargePlanBytes(sql);
     }
 
     boolean isEmpty() {

@@ -115,7 +115,7 @@ final class SessionMemory {
     private static long estimateSharedBytes(PreparedStatement statement) {
         return statement.sql() == null
                 ? 0
-                : HeapEstimates.estimatePlanBytes(statement.sql().getText())
+                : HeapEstimates.estimateStatementBytes(statement.sql())
                         + 16L * statement.parameterTypes().size();
     }
 

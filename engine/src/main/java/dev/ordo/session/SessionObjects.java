@@ -41,7 +41,7 @@ final class SessionObjects {
         }
         checkCount(name, statements.size(), "maxPreparedStatementCount", MAX_STATEMENT_COUNT);
         if (name.isEmpty()) {
-            unnamedStatementBytes = statement.longTextBytes();
+            unnamedStatementBytes = Math.max(statement.longTextBytes(), statement.getLargePlanBytes());
         } else {
             memory.retainStatement(name, statement);
         }
@@ -97,7 +97,8 @@ final class SessionObjects {
         }
         checkCount(name, namedPortals.size(), "maxPortalCount", MAX_PORTAL_COUNT);
         // A named portal can outlive its statement.
-        portal.statementBytes = HeapEstimates.estimatePlanBytes(portal.statement.text());
+        portal.statementBytes = Math.max(
+                HeapEstimates.estimatePlanBytes(portal.statement.text()), portal.statement.getLargePlanBytes());
         memory.checkLimit("cursors", estimateBytes() + name.length() + portal.estimateBytes());
         namedPortals.put(name, portal);
     }

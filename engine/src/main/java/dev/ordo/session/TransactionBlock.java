@@ -125,6 +125,10 @@ final class TransactionBlock {
         return savepoints.isEmpty() ? 0 : savepoints.getLast().cumulativeBytes();
     }
 
+    boolean isCommittingOrHoldingLocks() {
+        return outcome != null || connection.holdsLocks();
+    }
+
     long getSavepointSequence() {
         return savepointSequence;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.error.SqlException;
@@ -128,9 +129,11 @@ final class AdvisoryLocks {
         site.lockWaitersByTicket.put(ticket, Thread.currentThread());
         client.reportWait(SessionActivity.WaitEvent.ADVISORY_LOCK);
         try {
-            while (table.isQueued(ticket)) {
-                pauseWait(lock, startNanos);
-            }
+            WorkerWaits.runWait(() -> {
+                while (table.isQueued(ticket)) {
+                    pauseWait(lock, startNanos);
+                }
+            });
         } finally {
             site.lockWaitersByTicket.remove(ticket);
             client.reportWait(null);
@@ -201,6 +204,10 @@ final class AdvisoryLocks {
 
     int getTransactionLockCount() {
         return transactionLocks.size();
+    }
+
+    boolean holdsAnyLock() {
+        return !ticketsByLock.isEmpty();
     }
 
     /** Releases the transaction's locks but the first keptCount, without blocking. */

@@ -78,6 +78,11 @@ public final class Connection implements AutoCloseable {
         return seqno == replayedSeqno;
     }
 
+    /** Returns whether the session holds an advisory lock of either scope. */
+    public boolean holdsLocks() {
+        return locks != null && locks.holdsAnyLock();
+    }
+
     /** Returns the number of transaction-level advisory locks that the session holds. */
     public int getTransactionLockCount() {
         return locks == null ? 0 : locks.getTransactionLockCount();

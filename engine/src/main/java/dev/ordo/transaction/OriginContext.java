@@ -31,6 +31,7 @@ import dev.ordo.statemachine.StatementDefinition;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementTexts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,6 +53,12 @@ final class OriginContext implements ExecutionContext {
 
     /** The same budget for rows that each need a block of a table file to be decompressed. */
     private static final int MAX_NON_BLOCKING_BLOCK_BYTES = 192 << 10;
+
+    /** The budget for statements whose rows are expensive. It is far above the usual time, which a pause must not exceed. */
+    private static final long MAX_NON_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int TIME_CHECK_ROW_COUNT = 4;
+    private static final int WORKING_MEMORY_STEP_BYTES = 256 << 10;
 
     private static final int BLOCK_CHECK_ROW_COUNT = 16;
     private static final int INTERRUPT_CHECK_ROW_COUNT = 256;
@@ -105,6 +112,7 @@ final class OriginContext implements ExecutionContext {
     private long chargedRowCount;
     private long firstBlockByteCount;
     private long reservedByteCount;
+    private long workingByteCount;
 
     private long[] capturedValues = NO_VALUES;
     private int capturedLength;
@@ -144,6 +152,7 @@ final class OriginContext implements ExecutionContext {
         noticeByteCount = 0;
         statementTimestamp = 0;
         chargedRowCount = 0;
+        workingByteCount = 0;
         escrowRecorder = null;
 
         capturedLength = 0;
@@ -498,6 +507,9 @@ final class OriginContext implements ExecutionContext {
     public void chargeRows(int rowCount) {
         long previousCount = chargedRowCount;
         chargedRowCount += rowCount;
+        if (chargedRowCount / TIME_CHECK_ROW_COUNT != previousCount / TIME_CHECK_ROW_COUNT && !isLong()) {
+            checkElapsedTime();
+        }
         if (isNonBlocking && chargedRowCount / BLOCK_CHECK_ROW_COUNT != previousCount / BLOCK_CHECK_ROW_COUNT) {
             if (previousCount < BLOCK_CHECK_ROW_COUNT) {
                 firstBlockByteCount = BlockReads.getByteCount();
@@ -512,6 +524,28 @@ final class OriginContext implements ExecutionContext {
             client.checkInterrupted();
             CpuPacer.paceCurrentTask();
         }
+    }
+
+    /** Ends, or moves to a worker, a statement that takes long for the few rows that it has read. */
+    private void checkElapsedTime() {
+        if (connection.site.scheduler.getNanoTime() - statementStartNanos > MAX_NON_BLOCKING_NANOS) {
+            requireWorker();
+            client.checkInterrupted();
+        }
+    }
+
+    @Override
+    public void reserveWorkingMemory(long byteCount) {
+        checkElapsedTime();
+        if (byteCount > workingByteCount + WORKING_MEMORY_STEP_BYTES) {
+            reserveBytes(byteCount - workingByteCount);
+            workingByteCount = byteCount;
+        }
+    }
+
+    @Override
+    public void reserveParserMemory(String text) {
+        reserveWorkingMemory(HeapEstimates.estimatePlanBytes(text));
     }
 
     @Override
@@ -532,6 +566,10 @@ final class OriginContext implements ExecutionContext {
     @Override
     public void reserveMemory(long byteCount) {
         replayObstacle = "it needs over 1 MiB for sorting, hashing or computed values";
+        reserveBytes(byteCount);
+    }
+
+    private void reserveBytes(long byteCount) {
         if (!connection.site.memory.tryReserve(byteCount)) {
             throw connection.site.memory.createExhaustedError();
         }

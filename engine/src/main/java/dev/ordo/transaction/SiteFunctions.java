@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.admission.WorkerWaits;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.error.SqlException;
@@ -120,7 +121,7 @@ final class SiteFunctions {
         add("pg_backend_pid", List.of(), Types.INT4, (_, connection) -> (long) connection.client.getProcessId());
         add("pg_is_in_recovery", List.of(), Types.BOOL, (_, connection) -> !connection.site.lease.isCurrent());
         add("pg_sleep", List.of(Types.FLOAT8), Types.VOID, (arguments, connection) -> {
-            sleep((Double) arguments[0], connection);
+            WorkerWaits.runWait(() -> sleep((Double) arguments[0], connection));
             return VOID;
         });
         add("pg_advisory_unlock_all", List.of(), Types.VOID, (_, connection) -> {

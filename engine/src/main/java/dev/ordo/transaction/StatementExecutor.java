@@ -145,7 +145,9 @@ final class StatementExecutor {
         if (current.isRecording() && capturedByteCount <= MAX_CAPTURED_BYTES) {
             String text = statement.getText();
             capturedByteCount += HeapEstimates.estimateRowBytes(parameters)
-                    + (text.length() > LONG_TEXT_LENGTH ? HeapEstimates.estimatePlanBytes(text) : 0);
+                    + (text.length() > LONG_TEXT_LENGTH
+                            ? HeapEstimates.estimateStatementBytes(statement)
+                            : HeapEstimates.getLargePlanBytes(statement));
             if (capturedByteCount > MAX_CAPTURED_BYTES) {
                 current.disableReplay("the statements and parameters exceed maxByteCount=" + MAX_CAPTURED_BYTES);
             }

@@ -203,6 +203,8 @@ public final class Transaction {
                 }
             }
             throw e;
+        } finally {
+            site.memory.release(context.takeReservedByteCount());
         }
     }
 

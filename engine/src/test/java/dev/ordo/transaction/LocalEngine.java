@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import com.google.common.reflect.Reflection;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
@@ -10,6 +11,8 @@ import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.Store;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -35,11 +38,21 @@ public final class LocalEngine implements AutoCloseable {
     private long lastCounter;
     private volatile boolean hasCaughtUp = true;
     private volatile boolean isCutOff;
+    private volatile double writePressure;
     private final AtomicInteger barrierCount = new AtomicInteger();
     volatile long wallClockOffsetMicros;
 
     private LocalEngine(String password) {
-        MemoryStore store = new MemoryStore();
+        MemoryStore memoryStore = new MemoryStore();
+        Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
+            try {
+                return method.getName().equals("getWritePressure")
+                        ? (Object) writePressure
+                        : method.invoke(memoryStore, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         Engine.createFoundingState(
                 store,
@@ -65,6 +78,17 @@ public final class LocalEngine implements AutoCloseable {
         byte[] payload = MessageCodec.encodeBatch(0, MessageCodec.encodeMessage(message));
         CompletableFuture.runAsync(() -> new LoopbackCluster().submit(payload), executor)
                 .join();
+    }
+
+    public void setWritePressure(double writePressure) {
+        this.writePressure = writePressure;
+    }
+
+    /** Reserves all but byteCount of the site's budget for transactions. */
+    public void limitMemory(long byteCount) {
+        MemoryBudget memory = engine.openConnection(SystemClient.INSTANCE).site.memory;
+        MemoryBudgets.reserveAll(memory);
+        memory.release(byteCount);
     }
 
     /** Makes the site lose its majority, and so its lease. */

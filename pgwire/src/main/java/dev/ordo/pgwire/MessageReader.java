@@ -24,6 +24,7 @@ final class MessageReader {
 
     private byte[] buffer = new byte[INITIAL_CAPACITY];
     private int end;
+    private long receivedByteCount;
 
     /** The current message's unread fields are {@code [position, messageEnd)}. */
     private int position;
@@ -51,6 +52,7 @@ final class MessageReader {
         }
         data.readBytes(buffer, end, length);
         end += length;
+        receivedByteCount += length;
     }
 
     /** Frees a large buffer that has no data left, which invalidates the current message. */
@@ -68,6 +70,20 @@ final class MessageReader {
         largeMessageBudget.release(reservedBytes);
         reservedBytes = 0;
         isReservedMessageComplete = false;
+    }
+
+    long getReceivedByteCount() {
+        return receivedByteCount;
+    }
+
+    /** Returns whether an incomplete message holds a part of the site's budget. */
+    boolean isReceivingLargeMessage() {
+        return reservedBytes > 0 && !isReservedMessageComplete;
+    }
+
+    /** Returns the bytes of that message that have not arrived. */
+    int getMissingLength() {
+        return 1 + reservedBytes - getBufferedLength();
     }
 
     int getCapacity() {

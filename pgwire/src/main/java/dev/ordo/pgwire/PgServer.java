@@ -46,7 +46,7 @@ public final class PgServer implements AutoCloseable {
         updateLoops = new ClientLoopGroup(config.ioThreadCount(), new DefaultThreadFactory("client-update"));
         updateLoops.forEach(loop -> loop.execute(ThreadPriority::raisePriority));
         eventLoopMonitor = new EventLoopMonitor(Iterables.concat(queryLoops, updateLoops));
-        workers = new WorkerPool(config.workerThreadCount());
+        workers = new WorkerPool(config.workerThreadCount(), WorkerPool.DEFAULT_QUEUE_TIMEOUT);
         long resizeIntervalMillis = WorkerPool.RESIZE_INTERVAL.toMillis();
         var _ = queryLoops.scheduleWithFixedDelay(workers::resize, 0, resizeIntervalMillis, TimeUnit.MILLISECONDS);
         state = new ServerState(config, sessionFactory, workers, queryLoops, updateLoops);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ioThreadCount the event loops, which also run short statements
  * @param workerThreadCount the threads for statements that read from disk; a long statement gets an extra one
  * @param authenticationTimeout a connection that has not authenticated within this time is closed
+ * @param uploadTimeout a connection that stalls for this long inside a large message is closed
  * @param mockSaltKey a lasting secret that all sites share. It derives the SCRAM salt of an unknown user, which like a
  *     real salt must not differ between sites or restarts
  */
@@ -27,11 +28,13 @@ public record PgServerConfig(
         int ioThreadCount,
         int workerThreadCount,
         Duration authenticationTimeout,
+        Duration uploadTimeout,
         byte[] mockSaltKey) {
 
     public static final int DEFAULT_MAX_MESSAGE_BYTES = 16 << 20;
     public static final int DEFAULT_WORKER_THREAD_COUNT = 64;
     public static final Duration DEFAULT_AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
+    public static final Duration DEFAULT_UPLOAD_TIMEOUT = Duration.ofSeconds(20);
 
     public PgServerConfig {
         if (tlsContext == null && !address.getAddress().isLoopbackAddress()) {

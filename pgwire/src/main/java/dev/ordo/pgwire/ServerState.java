@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -32,7 +31,7 @@ final class ServerState {
 
     final PgServerConfig config;
     final ClientSessionFactory sessionFactory;
-    final Executor workers;
+    final WorkerPool workers;
     final ClientLoopGroup queryLoops;
     final ClientLoopGroup updateLoops;
     final LongAdder refusedConnectionCount = new LongAdder();
@@ -47,7 +46,7 @@ final class ServerState {
     ServerState(
             PgServerConfig config,
             ClientSessionFactory sessionFactory,
-            Executor workers,
+            WorkerPool workers,
             ClientLoopGroup queryLoops,
             ClientLoopGroup updateLoops) {
         this.config = config;

@@ -50,6 +50,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
     /** The loop that owns this handler. Only that loop replaces it. */
     private volatile ClientEventLoop eventLoop = (ClientEventLoop) channel.eventLoop();
 
+    private final UploadTimeout uploadTimeout =
+            new UploadTimeout(reader, server.config.uploadTimeout(), this::submitTask, this::terminate);
     private State state = State.READY;
     private volatile boolean isDraining;
     private boolean isReadingPaused;
@@ -235,6 +237,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private void awaitInput() {
         session.recordEndOfInput();
+        uploadTimeout.startIfUploading();
         sendOutput();
         if (isDraining && session.isIdle()) {
             throw createShutdownError();
@@ -295,7 +298,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             case Suspension.Worker _ -> {
                 state = State.ON_WORKER;
                 server.workerTaskCount.increment();
-                server.workers.execute(this::resumeOnWorker);
+                server.workers.execute(
+                        this::resumeOnWorker, session.isRefusable() ? () -> submitTask(this::refuseStatement) : null);
             }
             case Suspension.Output _, Suspension.Input _ -> {
                 if (channel.isWritable()) {
@@ -321,6 +325,14 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
             submitTask(() -> closeAfterFailure(e));
         }
         submitTask(this::continueSession);
+    }
+
+    private void refuseStatement() {
+        session.refuseOperation(new SqlException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "statement not executed: this site is overloaded; all of its workers are busy")
+                .withHint("Retry after a pause."));
+        continueSession();
     }
 
     private void continueSession() {

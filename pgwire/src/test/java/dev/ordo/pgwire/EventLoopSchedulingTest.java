@@ -216,6 +216,7 @@ class EventLoopSchedulingTest {
                 loopCount,
                 2,
                 Duration.ofMinutes(1),
+                PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
                 new byte[] {1});
         var listener = new OutcomeListener() {
             @Override

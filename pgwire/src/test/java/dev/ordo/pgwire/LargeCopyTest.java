@@ -56,6 +56,22 @@ class LargeCopyTest extends ServerFixture {
     }
 
     @Test
+    void lastPartIsRepeatedAfterAnOverloadRefusal() throws IOException {
+        client.add('Q', "COPY notes (id, body) FROM STDIN").readUntil("G");
+        for (int id = 1; id <= 32; id++) {
+            client.copyData(id + "\t" + BODY + "\n").send();
+        }
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !otherClient.queryRows(LIST_LOADS).isEmpty());
+        server.engine.setWritePressure(1);
+        client.copyData("0\tlast\n").add('c').send();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> server.engine.getEngine().getStatistics().overloadRefusalCount() > 0);
+        server.engine.setWritePressure(0);
+        assertThat(client.readUntilReady()).containsExactly("C:COPY 33", "Z:I");
+    }
+
+    @Test
     void duplicateOfARowInAnEarlierPartLoadsNothingAndARetrySucceeds() throws IOException {
         sendRows();
         assertThat(completeCopy("1\tduplicate\n")).containsExactly("E:23505", "Z:I");

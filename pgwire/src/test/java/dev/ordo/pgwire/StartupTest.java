@@ -122,7 +122,7 @@ class StartupTest {
         ServerState state = new ServerState(
                 TestServer.createConfig(REMOTE_ADDRESS, tlsContext, 1, Duration.ofMinutes(1), new byte[] {1}),
                 new ClientSessionFactory(server.engine.getEngine(), new OutcomeListener() {}),
-                Runnable::run,
+                new WorkerPool(1, WorkerPool.DEFAULT_QUEUE_TIMEOUT),
                 server.server.queryLoops,
                 server.server.updateLoops);
         channel.pipeline().addLast(new StartupHandler(state, channel));

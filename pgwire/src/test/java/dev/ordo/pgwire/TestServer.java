@@ -26,11 +26,30 @@ final class TestServer implements AutoCloseable {
     }
 
     TestServer(SslContext tlsContext, int maxConnections, Duration authenticationTimeout) throws IOException {
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        this(createConfig(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                tlsContext,
+                maxConnections,
+                authenticationTimeout,
+                new byte[] {1}));
+    }
+
+    private TestServer(PgServerConfig config) throws IOException {
         server = PgServer.start(
-                createConfig(address, tlsContext, maxConnections, authenticationTimeout, new byte[] {1}),
-                new ClientSessionFactory(engine.getEngine(), new OutcomeListener() {}),
-                () -> false);
+                config, new ClientSessionFactory(engine.getEngine(), new OutcomeListener() {}), () -> false);
+    }
+
+    static TestServer createWithUploadTimeout(Duration uploadTimeout) throws IOException {
+        return new TestServer(new PgServerConfig(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                10,
+                MAX_MESSAGE_BYTES,
+                1,
+                2,
+                Duration.ofMinutes(1),
+                uploadTimeout,
+                new byte[] {1}));
     }
 
     static PgServerConfig createConfig(
@@ -40,7 +59,15 @@ final class TestServer implements AutoCloseable {
             Duration authenticationTimeout,
             byte[] mockSaltKey) {
         return new PgServerConfig(
-                address, tlsContext, maxConnections, MAX_MESSAGE_BYTES, 1, 2, authenticationTimeout, mockSaltKey);
+                address,
+                tlsContext,
+                maxConnections,
+                MAX_MESSAGE_BYTES,
+                1,
+                2,
+                authenticationTimeout,
+                PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
+                mockSaltKey);
     }
 
     /** Opens a socket and sends nothing. */

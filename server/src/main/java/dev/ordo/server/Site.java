@@ -295,6 +295,7 @@ final class Site implements Node, SiteMonitor.Source {
                 configuration.get(Setting.CLIENT_IO_THREADS).orElse(Math.max(1, configuration.getCpuCount() / 2)),
                 PgServerConfig.DEFAULT_WORKER_THREAD_COUNT,
                 PgServerConfig.DEFAULT_AUTHENTICATION_TIMEOUT,
+                PgServerConfig.DEFAULT_UPLOAD_TIMEOUT,
                 configuration.getSecurityFiles().readMonitorPassword().getBytes(StandardCharsets.UTF_8));
     }
 

@@ -73,6 +73,9 @@ public interface ExecutionContext extends FunctionContext {
      */
     default void reserveMemory(long byteCount) {}
 
+    /** As {@link #reserveWorkingMemory}, before a text that the client has not sent is parsed. */
+    default void reserveParserMemory(String text) {}
+
     /** Returns {@link SpillSpace#getThresholdBytes}, or the largest value if nothing may spill. */
     default long getSpillThresholdBytes() {
         return Long.MAX_VALUE;

@@ -39,6 +39,9 @@ public interface PreparedSql {
     /** Returns whether this is a {@code DdlStatement}. A DO block or a function may change the catalog too. */
     boolean isDdl();
 
+    /** Returns an estimate of the heap that its plan takes. The value never changes. */
+    long getPlanBytes();
+
     /** Plans the statement again if the catalog, the role or the search path has changed. */
     PlannedExecution planExecution(KeyValueTransaction transaction, ExecutionContext context);
 

@@ -1,8 +1,10 @@
 package dev.ordo.transaction.activity;
 
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.Values;
+import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the heap that a client's input takes. */
@@ -13,6 +15,7 @@ public final class HeapEstimates {
     private static final int TOKEN_BYTES = 128;
 
     private static final int BYTES_PER_CHARACTER = 4;
+    private static final int LARGE_PLAN_BYTES = 128 << 10;
 
     private HeapEstimates() {}
 
@@ -25,6 +28,16 @@ public final class HeapEstimates {
             index = findTokenEnd(text, index);
         }
         return tokenCount * TOKEN_BYTES + (long) text.length() * BYTES_PER_CHARACTER;
+    }
+
+    /** Returns the size of a prepared statement, whose views can make it far larger than its text. */
+    public static long estimateStatementBytes(PreparedSql statement) {
+        return Math.max(estimatePlanBytes(statement.getText()), statement.getPlanBytes());
+    }
+
+    /** Returns the size of a large plan, and 0 for one of the usual size. */
+    public static long getLargePlanBytes(PreparedSql statement) {
+        return statement.getPlanBytes() > LARGE_PLAN_BYTES ? statement.getPlanBytes() : 0;
     }
 
     /** The content of a dollar-quoted string counts as tokens, because it is usually code. */
@@ -60,8 +73,7 @@ public final class HeapEstimates {
                 + switch (value) {
                     case String text -> text.length();
                     case byte[] bytes -> bytes.length;
-                    case Jsonb document -> estimateValueBytes(document.root());
-                    case Map<?, ?> members -> estimateRowBytes(members.values().toArray());
+                    case BigDecimal _, Jsonb _ -> Values.estimateSize(value);
                     case List<?> members -> estimateRowBytes(members.toArray());
                     case null, default -> 0;
                 };

@@ -47,6 +47,10 @@ final class CachedStatement implements PreparedSql {
     private final @Nullable List<ResultColumn> columns;
     private final boolean isReadOnly;
     private final int planningStepCount;
+    private final long planBytes;
+
+    /** A larger plan is not retained, because caches and sessions have accounted only for the first. */
+    private final long maxPlanBytes;
 
     /** Shared with the statements that describe later plans, so that none of them retains an outdated plan. */
     private final AtomicReference<DescribedPlan> latestPlan;
@@ -58,7 +62,7 @@ final class CachedStatement implements PreparedSql {
             List<SqlType> parameterTypes,
             StatementPlan plan,
             Execution execution) {
-        this(engine, text, statement, parameterTypes, plan, new AtomicReference<>());
+        this(engine, text, statement, parameterTypes, plan, 2 * plan.estimateHeapBytes(), new AtomicReference<>());
         latestPlan.set(new DescribedPlan(new PlanVersion(plan, execution), this));
     }
 
@@ -68,6 +72,7 @@ final class CachedStatement implements PreparedSql {
             Statement statement,
             List<SqlType> parameterTypes,
             StatementPlan plan,
+            long maxPlanBytes,
             AtomicReference<DescribedPlan> latestPlan) {
         this.engine = engine;
         this.text = text;
@@ -76,6 +81,8 @@ final class CachedStatement implements PreparedSql {
         this.columns = plan.getColumns();
         this.isReadOnly = plan.isReadOnly();
         this.planningStepCount = plan.getPlanningStepCount();
+        this.planBytes = plan.estimateHeapBytes();
+        this.maxPlanBytes = maxPlanBytes;
         this.latestPlan = latestPlan;
     }
 
@@ -120,6 +127,11 @@ final class CachedStatement implements PreparedSql {
         return new Planned(getDescribedPlan(execution), execution);
     }
 
+    @Override
+    public long getPlanBytes() {
+        return planBytes;
+    }
+
     int getPlanningStepCount() {
         return planningStepCount;
     }
@@ -143,8 +155,10 @@ final class CachedStatement implements PreparedSql {
         StatementPlan plan = engine.getPlans().getPlan(text, parameterTypes, execution);
         DescribedPlan replacement = new DescribedPlan(
                 new PlanVersion(plan, execution),
-                new CachedStatement(engine, text, statement, parameterTypes, plan, latestPlan));
-        latestPlan.set(replacement);
+                new CachedStatement(engine, text, statement, parameterTypes, plan, maxPlanBytes, latestPlan));
+        if (plan.estimateHeapBytes() <= maxPlanBytes) {
+            latestPlan.set(replacement);
+        }
         return replacement;
     }
 }

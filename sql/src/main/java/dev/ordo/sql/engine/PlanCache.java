@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
@@ -28,12 +29,14 @@ import dev.ordo.sql.planner.Environment;
 import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.planner.Variables;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
+import dev.ordo.sql.plpgsql.PlanFactory;
 import dev.ordo.sql.system.SystemFunctions;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +44,11 @@ import org.jspecify.annotations.Nullable;
 final class PlanCache implements StatementRunner {
     private static final int MAX_CATALOG_COUNT = 6;
 
-    /** The bound on the cached plans of one catalog, in characters of text; a plan takes about 30 bytes for each. */
-    private static final int MAX_WEIGHT = 1 << 20;
+    /** The bound on each of a catalog's three caches. */
+    private static final long MAX_CACHE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 64 << 20);
 
-    private static final int MAX_ROUTINE_COUNT = 2000;
-    private static final int WEIGHT_PER_STATEMENT = 200;
+    private static final long BYTES_PER_CHARACTER = 30;
+    private static final long BYTES_PER_ENTRY = 1000;
 
     /** Longer statements are rarely repeated, so they are not cached. */
     private static final int MAX_CACHED_LENGTH = 64 << 10;
@@ -69,6 +72,9 @@ final class PlanCache implements StatementRunner {
     /** A routine keeps one plan for each statement, so callers whose plans differ need their own copies. */
     private record RoutineKey(int oid, int triggerTableOid, String roleName, List<String> searchPath) {}
 
+    /** A routine, with the size of its body and of the plans that its statements have made so far. */
+    private record CachedRoutine(CompiledRoutine compiled, long byteCount) {}
+
     private sealed interface TemplatePlan {
         record Usable(Statement statement, List<SqlType> parameterTypes, StatementPlan plan) implements TemplatePlan {}
 
@@ -79,7 +85,7 @@ final class PlanCache implements StatementRunner {
             Environment environment,
             Cache<Key, CachedStatement> statements,
             Cache<Key, TemplatePlan> templates,
-            Cache<RoutineKey, CompiledRoutine> routines) {}
+            Cache<RoutineKey, CachedRoutine> routines) {}
 
     private final SqlEngine engine;
     private final SiteObjects siteObjects;
@@ -118,12 +124,10 @@ final class PlanCache implements StatementRunner {
         }
         Generation generation = new Generation(
                 createEnvironment(execution.getCatalog(), execution),
-                createCache(),
-                createCache(),
-                Caffeine.newBuilder()
-                        .executor(Runnable::run)
-                        .maximumSize(MAX_ROUTINE_COUNT)
-                        .build());
+                createCache((key, statement) -> estimateTextBytes(key.text) + statement.getPlanBytes()),
+                createCache((key, template) -> estimateTextBytes(key.text)
+                        + (template instanceof TemplatePlan.Usable usable ? usable.plan.estimateHeapBytes() : 0)),
+                createCache((_, routine) -> routine.byteCount));
         // Of two threads that race here, one loses its cached plans and nothing else.
         generations = Stream.concat(Stream.of(generation), known.stream())
                 .limit(MAX_CATALOG_COUNT)
@@ -131,12 +135,16 @@ final class PlanCache implements StatementRunner {
         return generation;
     }
 
-    private static <V> Cache<Key, V> createCache() {
+    private static <K, V> Cache<K, V> createCache(ToLongBiFunction<K, V> byteCounter) {
         return Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumWeight(MAX_WEIGHT)
-                .<Key, V>weigher((key, _) -> key.text.length() + WEIGHT_PER_STATEMENT)
+                .maximumWeight(MAX_CACHE_BYTES)
+                .<K, V>weigher((key, value) -> Ints.saturatedCast(byteCounter.applyAsLong(key, value)))
                 .build();
+    }
+
+    private static long estimateTextBytes(String text) {
+        return BYTES_PER_ENTRY + BYTES_PER_CHARACTER * text.length();
     }
 
     CachedStatement getStatement(String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
@@ -317,17 +325,40 @@ final class PlanCache implements StatementRunner {
     private CompiledRoutine loadRoutine(Routine routine, @Nullable Table triggerTable, Execution execution) {
         Catalog catalog = execution.getCatalog();
         // The calling statement may have replaced or dropped the routine since it was planned.
-        return routine.equals(catalog.findObject(routine.oid()))
-                        && (triggerTable == null || triggerTable.equals(catalog.findObject(triggerTable.oid())))
-                ? getGeneration(execution)
-                        .routines
-                        .get(
-                                new RoutineKey(
-                                        routine.oid(),
-                                        triggerTable == null ? 0 : triggerTable.oid(),
-                                        execution.getRoleName(),
-                                        execution.getSearchPath()),
-                                _ -> new CompiledRoutine(routine, triggerTable, catalog, this::plan))
-                : new CompiledRoutine(routine, triggerTable, catalog, this::plan);
+        if (!routine.equals(catalog.findObject(routine.oid()))
+                || (triggerTable != null && !triggerTable.equals(catalog.findObject(triggerTable.oid())))) {
+            return compileRoutine(routine, triggerTable, this::plan, execution);
+        }
+        Cache<RoutineKey, CachedRoutine> routines = getGeneration(execution).routines;
+        RoutineKey key = new RoutineKey(
+                routine.oid(),
+                triggerTable == null ? 0 : triggerTable.oid(),
+                execution.getRoleName(),
+                execution.getSearchPath());
+        return routines.get(
+                        key,
+                        _ -> new CachedRoutine(
+                                compileRoutine(routine, triggerTable, createWeighingFactory(routines, key), execution),
+                                estimateTextBytes(routine.body())))
+                .compiled;
+    }
+
+    private static CompiledRoutine compileRoutine(
+            Routine routine, @Nullable Table triggerTable, PlanFactory factory, Execution execution) {
+        execution.reserveParserMemory(routine.body());
+        return new CompiledRoutine(routine, triggerTable, execution.getCatalog(), factory);
+    }
+
+    /** Returns a factory that adds the size of each plan to the entry of routines with key. */
+    private PlanFactory createWeighingFactory(Cache<RoutineKey, CachedRoutine> routines, RoutineKey key) {
+        return (statement, types, variables, execution) -> {
+            StatementPlan plan = plan(statement, types, variables, execution);
+            routines.asMap()
+                    .computeIfPresent(
+                            key,
+                            (_, cached) ->
+                                    new CachedRoutine(cached.compiled, cached.byteCount + plan.estimateHeapBytes()));
+            return plan;
+        };
     }
 }

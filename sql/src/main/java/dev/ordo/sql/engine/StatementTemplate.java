@@ -115,6 +115,11 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             }
 
             @Override
+            public long estimateHeapBytes() {
+                return templatePlan.estimateHeapBytes();
+            }
+
+            @Override
             public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
                 return templatePlan.execute(parseLiterals(execution), execution);
             }

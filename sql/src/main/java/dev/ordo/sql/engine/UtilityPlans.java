@@ -120,6 +120,11 @@ final class UtilityPlans {
         }
 
         @Override
+        public long estimateHeapBytes() {
+            return plan.estimateHeapBytes();
+        }
+
+        @Override
         public StatementResult execute(@Nullable Object[] parameters, Execution execution) {
             execution.denyReplay("EXPLAIN");
             List<String> lines = plan.describe();

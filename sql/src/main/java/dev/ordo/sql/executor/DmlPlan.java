@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns null if the statement has no result set
  * @param tagPrefix the command tag without the row count
  * @param depth the nesting of its expressions and operators
+ * @param operatorBytes an estimate of the heap that its expressions and operators take
  */
 public record DmlPlan(
         Operator root,
@@ -28,9 +29,11 @@ public record DmlPlan(
         int slotCount,
         int depth,
         List<Subquery> subqueries,
-        ReplayProfile replayProfile)
+        ReplayProfile replayProfile,
+        long operatorBytes)
         implements StatementPlan {
     private static final long START_COST = 200;
+    private static final long OUTPUT_BYTES = 160;
 
     /** How a statement affects the transaction. */
     public enum Effect {
@@ -55,6 +58,11 @@ public record DmlPlan(
     @Override
     public int getPlanningStepCount() {
         return replayProfile.planningStepCount();
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+        return operatorBytes + OUTPUT_BYTES * outputs.length;
     }
 
     private void chargeStart(Execution execution) {
@@ -98,6 +106,7 @@ public record DmlPlan(
         }
         if (isModifying) {
             execution.checkWriteAllowed("INSERT, UPDATE or DELETE");
+            execution.chargeModificationDepth();
             execution.reportModification(execution.rootOperator == root);
         }
         StatementEvents outerEvents = execution.events;

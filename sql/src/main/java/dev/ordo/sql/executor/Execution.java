@@ -35,6 +35,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     public static final int MAX_DEPTH = 2000;
 
     private static final int MAX_REPLAY_DEPTH = 400;
+    private static final int MODIFICATION_DEPTH = 4;
 
     private static final int RESERVATION_STEP_BYTES = 1 << 20;
 
@@ -236,6 +237,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
             denyReplay("calls nested deeper than maxDepth=" + MAX_REPLAY_DEPTH + " plan levels");
         }
         depth += levelCount;
+    }
+
+    /** Charges for the large stack frames of a modification, at depths that no replay reaches. */
+    void chargeModificationDepth() {
+        if (depth > MAX_REPLAY_DEPTH) {
+            chargeDepth(MODIFICATION_DEPTH);
+        }
     }
 
     /** Returns the plan levels of the running statements and calls, which is 0 while a client's statement is prepared. */
@@ -509,6 +517,16 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public void reserveMemory(long byteCount) {
         context.reserveMemory(byteCount);
+    }
+
+    @Override
+    public void reserveWorkingMemory(long byteCount) {
+        context.reserveWorkingMemory(byteCount);
+    }
+
+    @Override
+    public void reserveParserMemory(String text) {
+        context.reserveParserMemory(text);
     }
 
     @Override

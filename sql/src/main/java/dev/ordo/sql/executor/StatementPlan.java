@@ -21,6 +21,11 @@ public interface StatementPlan {
         return 0;
     }
 
+    /** Returns the size of the plan, apart from the syntax tree of its own text. */
+    default long estimateHeapBytes() {
+        return 0;
+    }
+
     /** Returns the filter of the outermost scan, or null if there is none. It reads no row. */
     default @Nullable RowFilter bindRowFilter(@Nullable Object[] parameters, Execution execution) {
         return null;

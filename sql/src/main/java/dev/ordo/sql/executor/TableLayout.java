@@ -152,7 +152,8 @@ public final class TableLayout {
                 createNumericKeyDecoder(firstSlot, isNeeded),
                 valueColumns.stream()
                         .map(RowCodec.Column::type)
-                        .anyMatch(type -> type.scalarType().isSameAs(Types.JSONB)));
+                        .anyMatch(type -> type.scalarType().isSameAs(Types.JSONB)),
+                valueColumns.stream().anyMatch(column -> column.type().isArray()));
     }
 
     /** Creates the decoder of the needed clustered columns of type numeric without a precision, or returns null. */
@@ -208,10 +209,19 @@ public final class TableLayout {
             KeyDecoder keyDecoder,
             @Nullable RowCodec valueCodec,
             @Nullable KeyDecoder numericKeyDecoder,
-            boolean parsesJson) {
+            boolean parsesJson,
+            boolean hasArrays) {
+        /** The heap that a stored byte takes if it is decoded into small objects. */
+        private static final int EXPANSION_FACTOR = 20;
+
+        private static final int MAX_UNRESERVED_ROW_BYTES = 8 << 10;
+
         void decode(byte[] key, byte[] value, @Nullable Object[] target, ValueContext context) {
             keyDecoder.decode(key, target);
             if (valueCodec != null) {
+                if (value.length > MAX_UNRESERVED_ROW_BYTES && (parsesJson || hasArrays)) {
+                    context.reserveWorkingMemory((long) EXPANSION_FACTOR * value.length);
+                }
                 valueCodec.decode(value, target);
             }
             if (numericKeyDecoder == null) {

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,8 @@ final class Binder {
     private static final int MAX_SLOTS = 100_000;
     private static final int MAX_STEPS = 4_000_000;
     private static final int SLOTS_PER_STEP = 4;
+    private static final int PLAN_BYTES_PER_STEP = 128;
+    private static final int RESERVATION_STEP_BYTES = 128 << 10;
 
     final Environment environment;
     final Catalog catalog;
@@ -103,12 +106,17 @@ final class Binder {
     boolean callsVolatileRoutine;
     boolean needsSnapshot;
 
+    /** Reserves the memory of a growing plan. */
+    LongConsumer memoryReservation = _ -> {};
+
     private int slotCount;
     private int stateCount;
     private int depth;
     private int peakDepth;
     private int stepCount;
     private int definitionNesting;
+    private long viewTextLength;
+    private long reservedBytes;
     private @Nullable String deniedConstruct;
     private @Nullable NameRecorder nameRecorder;
 
@@ -249,6 +257,25 @@ final class Binder {
             denyReplay("a plan that exceeds maxPlanningSteps=" + PlanningLedger.MAX_STEP_COUNT);
         }
         checkLimit(stepCount, MAX_STEPS, "maxPlanningSteps");
+        if (estimatePlanBytes() > reservedBytes + RESERVATION_STEP_BYTES) {
+            reservedBytes = estimatePlanBytes();
+            memoryReservation.accept(reservedBytes);
+        }
+    }
+
+    /** Accounts for the literals of an expanded view, which take no planning steps. */
+    void recordViewExpansion(View view) {
+        viewTextLength += view.queryText().length();
+    }
+
+    /** Returns the size of the plan, which may refer to this binder but must not retain its first execution. */
+    long finishPlanning() {
+        memoryReservation = _ -> {};
+        return estimatePlanBytes();
+    }
+
+    private long estimatePlanBytes() {
+        return (long) (stepCount + slotCount / SLOTS_PER_STEP) * PLAN_BYTES_PER_STEP + viewTextLength * Character.BYTES;
     }
 
     private static void checkLimit(int value, int limit, String limitName) {

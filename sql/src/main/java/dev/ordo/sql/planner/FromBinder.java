@@ -167,6 +167,7 @@ final class FromBinder {
     }
 
     private BoundQuery expandView(View view) {
+        binder.recordViewExpansion(view);
         BoundQuery query = binder.bindDefinition(
                 view,
                 view.searchPath(),

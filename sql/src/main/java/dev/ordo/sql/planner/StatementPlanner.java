@@ -54,6 +54,7 @@ public final class StatementPlanner {
                 execution.getExpandedSearchPath(),
                 parameterTypes,
                 variables);
+        binder.memoryReservation = execution::reserveWorkingMemory;
     }
 
     /** Returns the parameter types as the planned statement has determined them. */
@@ -175,7 +176,8 @@ public final class StatementPlanner {
                 binder.getSlotCount(),
                 binder.getPlanDepth(),
                 List.copyOf(binder.subqueries),
-                binder.createReplayProfile(root));
+                binder.createReplayProfile(root),
+                binder.finishPlanning());
     }
 
     /** Binds the query of a view. */

@@ -157,6 +157,7 @@ final class CommandParser {
                 throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
             }
             execution.chargeWork(text.length() * 32L);
+            execution.reserveParserMemory(text);
             List<TypedValue> values = arguments.stream()
                     .map(argument -> argument.evaluate(activation))
                     .toList();

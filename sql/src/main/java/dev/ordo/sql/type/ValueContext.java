@@ -42,6 +42,12 @@ public interface ValueContext {
         Values.checkMemory(byteCount);
     }
 
+    /**
+     * Reports that parsing, planning or decoding a row takes byteCount bytes. A first execution reserves the largest count of its
+     * statement, and may throw as for a row. Replay has its own limits, and ignores it.
+     */
+    default void reserveWorkingMemory(long byteCount) {}
+
     /** Returns whether this is a replay, which runs only a subset of SQL and charges all of its work. */
     default boolean isReplay() {
         return false;
