@@ -71,9 +71,15 @@ final class BoundQueries {
 
     private void openQuery(Portal portal, ReadMode mode) {
         portal.allowsNewColumns = false;
+        PreparedSql query = requireNonNull(portal.statement.sql());
         try {
-            portal.setResult(block.beginStatement()
-                    .declareVolatileCursor(requireNonNull(portal.statement.sql()), portal.parameters, false, mode));
+            if (query.isReadOnly() && LockingCursors.hasLockingClause(query)) {
+                LockingCursors.openCursor(portal, block.beginStatement(), mode);
+                block.markResultsReceived();
+                query.checkColumns(requireNonNull(portal.columns));
+            } else {
+                portal.setResult(block.beginStatement().declareVolatileCursor(query, portal.parameters, false, mode));
+            }
         } catch (SqlException e) {
             portal.failure = e;
         }

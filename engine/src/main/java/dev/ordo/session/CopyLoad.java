@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * One COPY FROM STDIN. The event loop collects its data, and a worker inserts it a batch at a time. A load that is a
  * transaction of its own, and outgrows {@link #MAX_FIRST_PART_BYTES} or {@link #MAX_FIRST_PART_KEY_COUNT}, is split into
  * parts if it can stay atomic as one of the {@link dev.ordo.sql.ddl.StagedLoads}, or if the session waives atomicity.
+ *
+ * <p>So is a load that follows BEGIN and the TRUNCATE of its empty table, as in a parallel restore. The block's COMMIT
+ * makes its rows visible. Its first part is repeated without rows, so that it is short enough to commit beside the other jobs' DDL.
  */
 final class CopyLoad {
     /** The data that is collected for one hand-off to a worker. */
@@ -43,6 +46,8 @@ final class CopyLoad {
 
     /** A part conflicts with every change of the catalog, such as the start and the end of a staged load. */
     private static final int MAX_PART_ATTEMPTS = 16;
+
+    private static final int MAX_PART_ATTEMPTS_IN_BLOCK = 500;
 
     /** At least a minute of delays. */
     private static final int MAX_PART_REFUSALS = 600;
@@ -66,6 +71,13 @@ final class CopyLoad {
     /** The rows of the current part in the encoding of {@link ValueCodec}, to repeat it after a conflict. */
     private final ByteWriter partRows = new ByteWriter();
 
+    private final boolean isInBlock;
+    private long blockTimestamp;
+
+    /** The rows that a load in a block had inserted into a first part that did not commit. */
+    private ByteReader deferredRows = new ByteReader(new byte[0]);
+
+    private boolean hasCommittedPart;
     private Strategy strategy;
 
     /** Null between two parts. */
@@ -93,9 +105,12 @@ final class CopyLoad {
         this.context = context;
         this.block = block;
         this.valueContext = block.valueContext.createFileContext();
+        this.isInBlock = block.canStageLoadInBlock(requireNonNull(copy.table()));
         this.inserter = openInserter(block.beginStatement(), mode);
         this.columns = inserter.getColumns();
-        if (!isAloneInTransaction) {
+        if (isInBlock) {
+            this.strategy = Strategy.STAGED_PARTS;
+        } else if (!isAloneInTransaction) {
             this.strategy = Strategy.SINGLE_TRANSACTION;
         } else if (!context.settings.getValues().isOn(Setting.ATOMIC_COPY)) {
             this.strategy = Strategy.VISIBLE_PARTS;
@@ -109,7 +124,10 @@ final class CopyLoad {
     }
 
     long getBufferBytes() {
-        return decoder.getBufferBytes() + partRows.array().length + (inserter == null ? 0 : inserter.getHeldBytes());
+        return decoder.getBufferBytes()
+                + partRows.array().length
+                + deferredRows.remaining()
+                + (inserter == null ? 0 : inserter.getHeldBytes());
     }
 
     boolean isCommittingPart() {
@@ -137,7 +155,7 @@ final class CopyLoad {
     Suspension run(ReadMode mode) {
         if (isCommittingPart) {
             Suspension suspension = commitPart(mode);
-            if (suspension != null || hasInsertedAllRows) {
+            if (suspension != null || (hasInsertedAllRows && !isInBlock)) {
                 return suspension;
             }
         }
@@ -148,22 +166,50 @@ final class CopyLoad {
         if (suspension != null || mode == ReadMode.NON_BLOCKING) {
             return suspension != null ? suspension : Suspension.WORKER;
         }
+        if (hasInsertedAllRows) {
+            block.runRepeatableOperation(new RepeatableOperation(createFinishOperation(), blockTimestamp));
+            return null;
+        }
         Transaction transaction = block.beginStatement();
         RowInserter partInserter = inserter != null ? inserter : openNextPart(transaction);
         isCommittingPart = transaction.continueOperation(
                 statement, (keyspace, sqlContext) -> insertRows(partInserter, transaction, keyspace, sqlContext));
         block.endStatement();
         if (isCommittingPart) {
+
             return run(mode);
         }
         pendingBytes = 0;
         return isInputComplete ? null : Suspension.INPUT;
     }
 
+    private void deferInsertedRows() {
+
+        deferredRows = new ByteReader(partRows.toByteArray());
+        partRows.truncate(0);
+        rowCount = 0;
+    }
+
+    /** The result does not retain the load's buffers. */
+    private Transaction.Operation<Boolean> createFinishOperation() {
+        SqlEngine sqlEngine = context.engine.getSqlEngine();
+        int loadOid = stagedLoadOid;
+        return (keyspace, sqlContext) -> {
+            sqlEngine.getStagedLoads(keyspace, sqlContext).finish(loadOid);
+            return true;
+        };
+    }
+
+    private @Nullable Object[] decodeRow(ByteReader in) {
+        @Nullable Object[] row = new Object[columns.size()];
+        Arrays.setAll(row, column -> ValueCodec.decode(in, columns.get(column).type()));
+        return row;
+    }
+
     private RowInserter openInserter(Transaction transaction, ReadMode mode) {
         SqlEngine sqlEngine = context.engine.getSqlEngine();
         return transaction.runOperation(
-                (keyspace, sqlContext) -> strategy == Strategy.STAGED_PARTS && committedRowCount > 0
+                (keyspace, sqlContext) -> strategy == Strategy.STAGED_PARTS && hasCommittedPart
                         ? sqlEngine.openStagedInserter(stagedLoadOid, copy.columns(), keyspace, sqlContext)
                         : sqlEngine.openInserter(requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext),
                 true,
@@ -181,10 +227,7 @@ final class CopyLoad {
         return transaction.continueOperation(statement, (_, _) -> {
             ByteReader in = new ByteReader(partRows.toByteArray());
             for (long index = committedRowCount; index < rowCount; index++) {
-                @Nullable Object[] row = new Object[columns.size()];
-                Arrays.setAll(
-                        row, column -> ValueCodec.decode(in, columns.get(column).type()));
-                skippedRowCount += opened.insertRow(row) ? 0 : 1;
+                skippedRowCount += opened.insertRow(decodeRow(in)) ? 0 : 1;
             }
             return opened;
         });
@@ -199,14 +242,20 @@ final class CopyLoad {
         while (true) {
             if (isPartFull(transaction)) {
                 if (strategy == Strategy.VISIBLE_PARTS
-                        || committedRowCount > 0
+                        || hasCommittedPart
                         || tryBeginStaging(partInserter, keyspace, sqlContext)) {
                     partInserter.finish();
                     return true;
                 }
+                if (deferredRows.hasRemaining()) {
+                    throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access: the table was changed between TRUNCATE and COPY");
+                }
                 strategy = Strategy.SINGLE_TRANSACTION;
             }
-            @Nullable Object[] row = decoder.nextRow(valueContext);
+            @Nullable
+            Object[] row = deferredRows.hasRemaining() ? decodeRow(deferredRows) : decoder.nextRow(valueContext);
             if (row == null) {
                 break;
             }
@@ -217,14 +266,17 @@ final class CopyLoad {
         }
         partInserter.finish();
         hasInsertedAllRows = true;
-        if (strategy == Strategy.STAGED_PARTS && committedRowCount > 0) {
-            context.engine.getSqlEngine().getStagedLoads(keyspace, sqlContext).finish(stagedLoadOid);
+        if (strategy == Strategy.STAGED_PARTS && hasCommittedPart && !isInBlock) {
+            createFinishOperation().run(keyspace, sqlContext);
         }
-        return committedRowCount > 0;
+        return hasCommittedPart;
     }
 
     private boolean isPartFull(Transaction transaction) {
-        boolean isFirst = committedRowCount == 0;
+        boolean isFirst = !hasCommittedPart;
+        if (isFirst && deferredRows.hasRemaining()) {
+            return true;
+        }
         return strategy != Strategy.SINGLE_TRANSACTION
                 && (Math.max(transaction.getWriteBytes(), partRows.size())
                                 >= (isFirst ? MAX_FIRST_PART_BYTES : PART_BYTES)
@@ -236,6 +288,7 @@ final class CopyLoad {
         if (!partInserter.canBeStaged() || context.engine.getClusterVersion() < StagedLoads.MIN_CLUSTER_VERSION) {
             return false;
         }
+        blockTimestamp = sqlContext.getTransactionTimestamp();
         stagedLoadOid = context.engine
                 .getSqlEngine()
                 .getStagedLoads(keyspace, sqlContext)
@@ -270,10 +323,14 @@ final class CopyLoad {
         } catch (SqlException e) {
             if (canAwaitAdmission(e)) {
                 delay = Suspension.createOverloadDelay();
-            } else if (e.state() != SqlState.SERIALIZATION_FAILURE || ++partAttemptCount == MAX_PART_ATTEMPTS) {
+            } else if (e.state() != SqlState.SERIALIZATION_FAILURE
+                    || ++partAttemptCount == (isInBlock ? MAX_PART_ATTEMPTS_IN_BLOCK : MAX_PART_ATTEMPTS)) {
                 throw e;
             }
             hasInsertedAllRows = false;
+            if (isInBlock && !hasCommittedPart && rowCount > 0) {
+                deferInsertedRows();
+            }
         }
         isCommittingPart = false;
         inserter = null;
@@ -283,7 +340,7 @@ final class CopyLoad {
     /** The load's own earlier parts may have caused the overload, so a later part waits for it to end. */
     private boolean canAwaitAdmission(SqlException error) {
         return error.state() == SqlState.INSUFFICIENT_RESOURCES
-                && committedRowCount > 0
+                && (hasCommittedPart || isInBlock)
                 && ++partRefusalCount < MAX_PART_REFUSALS;
     }
 
@@ -298,6 +355,7 @@ final class CopyLoad {
                             .withHint("After an error, the committed parts remain, because ordo.atomic_copy is off."));
             block.releaseOutput();
         }
+        hasCommittedPart = true;
         committedRowCount = rowCount;
         committedSkippedRowCount = skippedRowCount;
         committedLineNumber = lastLineNumber;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.sql.PreparedSql;
-import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SessionStatement.DeclareCursor;
 import dev.ordo.sql.ast.SessionStatement.Fetch;
 import dev.ordo.sql.error.SqlException;
@@ -12,7 +11,6 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +39,8 @@ final class CursorCommands {
                 new PreparedStatement(query, null, query.getParameterTypes(), 0, query.getText(), null),
                 portal.parameters,
                 Formats.TEXT);
-        Query syntax = (Query) declaration.query().statement();
-        cursor.hasRowVersions = !syntax.locking().isEmpty() && !declaration.withHold();
-        if (cursor.hasRowVersions) {
-            QueryResult result = transaction.execute(
-                    transaction.prepare(portal.statement.text(), query.getParameterTypes(), mode),
-                    portal.parameters,
-                    true,
-                    mode);
-            cursor.setResult(result);
-            cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
+        if (LockingCursors.hasLockingClause(query) && !declaration.withHold()) {
+            LockingCursors.openCursor(cursor, transaction, mode);
         } else if (query.isReadOnly()) {
             QueryResult result = transaction.execute(query, portal.parameters, true, mode);
             checkHoldAllowed(declaration, result.getStatement(), portal);
@@ -87,20 +77,12 @@ final class CursorCommands {
         if (suspension != null) {
             return suspension;
         }
-        portal.fetchedCursor = cursor;
-        portal.result = new FetchResult(
-                fetch, cursor.hasRowVersions ? () -> nextUnchangedRow(cursor) : () -> cursor.nextRow(settings));
-        portal.isStreaming = cursor.isStreaming || cursor.hasRowVersions;
-        return null;
-    }
-
-    /** Skips the rows that the transaction has changed since it read them, and removes the column of row versions. */
-    private @Nullable Object @Nullable [] nextUnchangedRow(Portal cursor) {
-        for (@Nullable Object[] row = cursor.nextRow(settings); row != null; row = cursor.nextRow(settings)) {
-            if (block.getTransaction().hasRowVersions(requireNonNull(row[row.length - 1]))) {
-                return Arrays.copyOf(row, row.length - 1);
-            }
+        if (cursor.rowCount > 0) {
+            block.markResultsReceived(); // It resumes a portal whose rows may still be held.
         }
+        portal.fetchedCursor = cursor;
+        portal.result = new FetchResult(fetch, () -> cursor.nextRow(settings));
+        portal.isStreaming = cursor.isStreaming;
         return null;
     }
 

@@ -55,8 +55,9 @@ final class Portal {
 
     boolean isComplete;
 
-    /** Whether each row of {@link #result} ends with the versions of the rows that it locks. */
-    boolean hasRowVersions;
+    /** Set if each row of {@link #result} ends with the versions of the rows that it locks in this transaction. */
+    @Nullable
+    Transaction lockingTransaction;
 
     /** The size of the plan, if no prepared statement accounts for it. */
     long statementBytes;
@@ -132,6 +133,9 @@ final class Portal {
     @Nullable
     Object @Nullable [] nextRow(SessionSettings settings) {
         StatementResult rows = requireNonNull(result);
+        if (lockingTransaction != null) {
+            return LockingCursors.nextUnchangedRow(rows, lockingTransaction);
+        }
         if (declaredSettings == null) {
             return rows.nextRow();
         }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.concurrent.atomic.LongAdder;
@@ -64,7 +66,7 @@ final class PortalRunner {
             }
             begin(portal);
         }
-        Suspension suspension = portal.result == null ? start(portal, mode) : null;
+        Suspension suspension = portal.result == null ? start(portal, maxRowCount, mode) : null;
         if (suspension == null) {
             suspension = writeRows(portal, maxRowCount, mode);
         }
@@ -119,7 +121,7 @@ final class PortalRunner {
         context.beginStatement();
     }
 
-    private @Nullable Suspension start(Portal portal, ReadMode mode) {
+    private @Nullable Suspension start(Portal portal, long maxRowCount, ReadMode mode) {
         SessionStatement command = portal.statement.command();
         if (command != null) {
             Suspension suspension = commands.execute(command, portal, mode);
@@ -139,12 +141,18 @@ final class PortalRunner {
         Suspension suspension = block.awaitSite();
         if (suspension == null) {
             context.checkInterrupted();
-            executeSql(sql, portal, mode);
+            executeSql(sql, portal, maxRowCount, mode);
         }
         return suspension;
     }
 
-    private void executeSql(PreparedSql sql, Portal portal, ReadMode mode) {
+    private void executeSql(PreparedSql sql, Portal portal, long maxRowCount, ReadMode mode) {
+        boolean mayNeedRowVersions =
+                maxRowCount != Long.MAX_VALUE && sql.isReadOnly() && LockingCursors.hasLockingClause(sql);
+        if (mayNeedRowVersions && mode == ReadMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+        boolean isFirstStatement = !block.getTransaction().hasSnapshot();
         boolean isDescribed = portal.descriptionStart >= 0;
         portal.allowsNewColumns &=
                 !isDescribed || (portal.descriptionEnd == responseStart && writer.isHeld(portal.descriptionStart));
@@ -155,6 +163,16 @@ final class PortalRunner {
             throw StatementPreparer.shiftPosition(e, portal.statement.positionOffset());
         }
         portal.setResult(result);
+        if (isFirstStatement && sql.getStatement() instanceof DdlStatement.Truncate truncation) {
+            block.recordInitialTruncation(truncation);
+        }
+        // Only a query that will be suspended needs row versions, whose plan cannot be replayed.
+        if (mayNeedRowVersions
+                && (!result.isBuffered() || result.getRowCount() > maxRowCount)
+                && block.getTransaction().isLastStatementRepeatable()) {
+            result.close();
+            LockingCursors.openCursor(portal, block.getTransaction(), mode);
+        }
         if (isDescribed && portal.allowsNewColumns && !result.getColumns().equals(sql.getColumns())) {
             writer.replace(portal.descriptionStart, responseStart, () -> {
                 writer.writeRowDescription(result.getColumns(), portal.formats);
@@ -191,9 +209,14 @@ final class PortalRunner {
                 return Suspension.OUTPUT;
             }
         }
-        block.markResultsReceived();
         block.endStatement();
         writer.writePortalSuspended();
+        if (portal.earlierRowCount == 0 && result instanceof QueryResult rows && rows.isExhausted()) {
+            block.heldResults.add(
+                    portal, maxRowCount, responseStart); // It counts as received once the portal is resumed.
+        } else {
+            block.markResultsReceived();
+        }
         return null;
     }
 

@@ -4,6 +4,8 @@ import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
 import dev.ordo.sql.DeferredConstraints;
+import dev.ordo.sql.ast.DdlStatement;
+import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.error.SqlException;
@@ -78,6 +80,15 @@ final class TransactionBlock {
     /** The access mode that AND CHAIN has passed to the block, or null. */
     private @Nullable Boolean chainedReadOnly;
 
+    /** The table of a TRUNCATE that has changed nothing, and is the only statement of the block so far. */
+    private @Nullable QualifiedName truncatedTable;
+
+    /** The only work of the engine's transaction, if it can run again after a conflict at COMMIT. */
+    private @Nullable RepeatableOperation repeatableOperation;
+
+    /** Whether the engine's transaction is ending in the middle of a statement. */
+    private boolean isEndingPart;
+
     private @Nullable CompletableFuture<Long> outcome;
     private @Nullable StatementRetry retry;
 
@@ -116,6 +127,30 @@ final class TransactionBlock {
                 && context.settings.getValues().get(Setting.REQUEST_ID).isEmpty();
     }
 
+    void recordInitialTruncation(DdlStatement.Truncate truncation) {
+        if (truncation.tables().size() == 1
+                && !truncation.cascade()
+                && !truncation.restartIdentity()
+                && !getTransaction().hasWrites()) {
+            truncatedTable = truncation.tables().getFirst();
+        }
+    }
+
+    /** Returns whether the block has only truncated table, which was empty. A staged load checks that again at its end. */
+    boolean canStageLoadInBlock(QualifiedName table) {
+        return state == State.IN_BLOCK
+                && table.equals(truncatedTable)
+                && savepoints.isEmpty()
+                && context.settings.getValues().equals(statementValues)
+                && statementValues.get(Setting.REQUEST_ID).isEmpty();
+    }
+
+    /** Runs operation as the first work of the engine's transaction. Call it on a worker. */
+    void runRepeatableOperation(RepeatableOperation operation) {
+        operation.runAttempt(beginStatement());
+        repeatableOperation = operation;
+    }
+
     /** Returns the heap that the transaction holds outside the site's budget for transactions. */
     long estimateBytes() {
         return getSavepointBytes() + (transaction == null ? 0 : transaction.getUnreservedBytes());
@@ -149,6 +184,8 @@ final class TransactionBlock {
     /** As {@link #getTransaction}, to run a statement. */
     Transaction beginStatement() {
         statementValues = context.settings.getValues();
+        truncatedTable = null;
+        repeatableOperation = null;
         Transaction current = getTransaction();
         if (state != State.IMPLICIT) {
             current.expectUpdate();
@@ -297,6 +334,14 @@ final class TransactionBlock {
         if (outcome.isCompletedExceptionally() && outcome.exceptionNow() instanceof SqlException) {
             commitReport.reset();
         }
+        RepeatableOperation operation = repeatableOperation;
+        if (operation != null && operation.canRetry() && isConflict(outcome)) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                return Suspension.WORKER;
+            }
+            repeatOperation(operation);
+            return commit(mode);
+        }
         if (allowsRetry && canRetry(outcome)) {
             if (mode == ReadMode.NON_BLOCKING) {
                 return Suspension.WORKER;
@@ -329,11 +374,29 @@ final class TransactionBlock {
         return null;
     }
 
+    private void repeatOperation(RepeatableOperation operation) {
+        Transaction aborted = Objects.requireNonNull(transaction);
+        Transaction attempt = connection.beginTransaction(aborted.getOptions());
+        attempt.continueRequest(aborted, 0);
+        transaction = attempt;
+        outcome = null;
+        try {
+            operation.runAttempt(attempt);
+        } catch (SqlException e) {
+            outcome = CompletableFuture.failedFuture(e);
+            repeatableOperation = null;
+        }
+    }
+
+    private static boolean isConflict(CompletableFuture<Long> completed) {
+        return completed.isCompletedExceptionally()
+                && completed.exceptionNow() instanceof SqlException error
+                && error.state() == SqlState.SERIALIZATION_FAILURE;
+    }
+
     private boolean canRetry(CompletableFuture<Long> completed) {
         return state == State.IMPLICIT
-                && completed.isCompletedExceptionally()
-                && completed.exceptionNow() instanceof SqlException error
-                && error.state() == SqlState.SERIALIZATION_FAILURE
+                && isConflict(completed)
                 && transaction != null
                 && transaction.findRetry() != null
                 && context.settings.getValues().equals(statementValues);
@@ -356,10 +419,11 @@ final class TransactionBlock {
         return true;
     }
 
-    /** As {@link #commit}, in the middle of a statement: the settings of the implicit transaction stay in effect. */
+    /** As {@link #commit}, in the middle of a statement: the settings stay in effect, and a block continues. */
     @Nullable
     Suspension commitPart(ReadMode mode) {
         SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
+        isEndingPart = true;
         try {
             Suspension suspension = commit(mode, false); // Its caller retries, with smaller parts.
             if (suspension == null) {
@@ -369,6 +433,7 @@ final class TransactionBlock {
 
         } finally {
             context.settings.restore(settings);
+            isEndingPart = false;
         }
     }
 
@@ -425,6 +490,13 @@ final class TransactionBlock {
     }
 
     private void endTransaction(boolean isCommit) {
+        truncatedTable = null;
+        repeatableOperation = null;
+        if (isEndingPart && state == State.IN_BLOCK) {
+            transaction = null;
+            outcome = null;
+            return;
+        }
         // A request id that set_config() supplied after a read-only transaction had begun is for the next one.
         String requestId = transaction != null
                 ? transaction.getOptions().requestId()
@@ -475,11 +547,7 @@ final class TransactionBlock {
         checkInBlock("RELEASE SAVEPOINT");
         List<Savepoint> released = savepoints.subList(findSavepointIndex(name), savepoints.size());
         context.settings.restoreAccessMode(released.getFirst().settings());
-        applyRestoredAccessMode();
         released.clear();
-    }
-
-    private void applyRestoredAccessMode() {
         if (transaction != null) {
             transaction.restoreReadOnlyMode(context.settings.isTransactionReadOnly());
         }
@@ -491,7 +559,9 @@ final class TransactionBlock {
         Savepoint savepoint = savepoints.getLast();
         objects.closePortalsSince(savepoint.sequence());
         context.settings.restore(savepoint.settings());
-        applyRestoredAccessMode();
+        if (transaction != null) {
+            transaction.restoreOptions(createOptions());
+        }
         getTransaction().rollbackToSavepoint(savepoint.engineSavepoint());
         connection.releaseTransactionLocks(savepoint.lockCount());
         getTransaction().restoreConstraintModes(savepoint.constraintModes());

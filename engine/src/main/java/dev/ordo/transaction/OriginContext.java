@@ -75,7 +75,7 @@ final class OriginContext implements ExecutionContext {
 
     private final Connection connection;
     private final ClientContext client;
-    private final long transactionTimestamp;
+    private long transactionTimestamp;
     final LockVisibility lockVisibility;
     final RequestIdCheck requestIdCheck;
     final StatementEffects effects;
@@ -129,6 +129,10 @@ final class OriginContext implements ExecutionContext {
         this.effects = new StatementEffects(connection);
         this.requestIdCheck = new RequestIdCheck(connection);
         this.lockVisibility = new LockVisibility(connection.site);
+    }
+
+    void setTransactionTimestamp(long timestamp) {
+        transactionTimestamp = timestamp;
     }
 
     Connection getConnection() {

@@ -77,6 +77,11 @@ public final class QueryResult implements StatementResult {
         }
     }
 
+    /** Returns whether it is known that no row is left. */
+    public boolean isExhausted() {
+        return isBuffered() && nextRowIndex == buffered.rows().size();
+    }
+
     /** Returns an estimate of the heap that the rows in memory take. */
     public long getBufferedBytes() {
         return bufferedBytes;

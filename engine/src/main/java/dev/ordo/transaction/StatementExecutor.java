@@ -78,7 +78,7 @@ final class StatementExecutor {
     PlannedExecution planStatement(PreparedSql statement, boolean allowsNewColumns, RecordingTransaction current) {
         PlannedExecution planned = statement.planExecution(current, context);
         if (!allowsNewColumns) {
-            statement.checkResultType(planned.getStatement());
+            statement.checkColumns(planned.getStatement().getColumns());
         }
         return planned;
     }

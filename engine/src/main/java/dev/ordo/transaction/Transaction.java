@@ -388,6 +388,28 @@ public final class Transaction {
         return context.getConstraintModes();
     }
 
+    /** Restores the options of a savepoint. It throws if they demand a newer snapshot than the transaction has taken since. */
+    public void restoreOptions(TransactionOptions restored) {
+        boolean isSnapshotSufficient = restored.minSeqno() <= Math.max(options.minSeqno(), snapshotSeqno)
+                && (restored.consistency() == options.consistency()
+                        || (restored.consistency() != ReadConsistency.STRICT && !isSnapshotStale));
+        if (isSnapshotSufficient) {
+            options = restored;
+        }
+        restoreReadOnlyMode(restored.isReadOnly());
+        setOptions(restored);
+    }
+
+    /** Returns whether the last statement has had no effect outside the transaction. */
+    public boolean isLastStatementRepeatable() {
+        return context.isRepeatable();
+    }
+
+    /** Sets the value of {@code now()}, for a transaction that continues a block. */
+    public void inheritTimestamp(long transactionTimestamp) {
+        context.setTransactionTimestamp(transactionTimestamp);
+    }
+
     /** Restores the mode that the transaction had at a savepoint. */
     public void restoreReadOnlyMode(boolean isReadOnly) {
         options = new TransactionOptions(options.consistency(), options.minSeqno(), options.requestId(), isReadOnly);
@@ -518,8 +540,8 @@ public final class Transaction {
         return retry;
     }
 
-    /** As {@link ReadGate#continueRequest}. */
-    void continueRequest(Transaction aborted, long durationNanos) {
+    /** Continues the request of aborted, which has taken durationNanos so far. */
+    public void continueRequest(Transaction aborted, long durationNanos) {
         gate.continueRequest(aborted.gate, durationNanos);
     }
 

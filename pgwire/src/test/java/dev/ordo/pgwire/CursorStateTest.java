@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cursor returns all rows of the state in which it was opened, or an error. */
 class CursorStateTest extends ServerFixture {
@@ -42,6 +44,33 @@ class CursorStateTest extends ServerFixture {
         assertThat(client.execute("p", 1).sync()).containsExactly("D:3", "s", "Z:T");
         client.queryRows("ROLLBACK TO s");
         assertThat(client.execute("p", 0).sync()).containsExactly("D:2", "D:1", "C:SELECT 2", "Z:T");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lockingPortalSkipsRowsThatItsTransactionHasDeleted(boolean fetchesFirst) throws IOException {
+        client.pipeline("BEGIN")
+                .parse("", "SELECT id FROM seats WHERE id < $1 ORDER BY id FOR UPDATE")
+                .bind("p", "", "5");
+        if (fetchesFirst) {
+            client.execute("p", 1);
+        }
+        assertThat(client.pipeline("DELETE FROM seats WHERE id = 3")
+                        .execute("p", 0)
+                        .sync())
+                .filteredOn(message -> message.startsWith("D:"))
+                .containsExactly("D:1", "D:2", "D:4");
+    }
+
+    @Test
+    void lockingPortalReadsAView() throws IOException {
+        client.queryRows("CREATE VIEW first_seats AS SELECT id FROM seats WHERE id < 3");
+        assertThat(client.parse("", "SELECT id FROM first_seats FOR UPDATE")
+                        .bind("", "")
+                        .execute("", 1)
+                        .execute("", 0)
+                        .sync())
+                .containsExactly("1", "2", "D:1", "s", "D:2", "C:SELECT 1", "Z:I");
     }
 
     @Test

@@ -113,6 +113,13 @@ class HeldResultTest extends ServerFixture {
     }
 
     @Test
+    void resultThatJustReachesTheRowLimitStaysHeld() throws IOException {
+        client.parse("", SELL).bind("", "").execute("", 1);
+        commitConflictAfter(1);
+        assertThat(client.sync()).containsExactly("1", "2", "D:101", "s", "Z:I");
+    }
+
+    @Test
     void replayedResultObeysTheRowLimit() throws IOException {
         client.pipeline(SELL)
                 .parse("", "SELECT n FROM seats, generate_series(1, sold) n")

@@ -72,6 +72,32 @@ class LargeCopyTest extends ServerFixture {
     }
 
     @Test
+    void loadAfterTruncateInABlockIsStagedUntilTheCommit() throws IOException {
+        client.queryRows("BEGIN; TRUNCATE TABLE ONLY notes");
+        otherClient.queryRows("CREATE TABLE first_job ()");
+        sendRows();
+        assertThat(completeCopy("")).containsExactly("C:COPY " + ROW_COUNT, "Z:T");
+        assertThat(otherClient.queryRows(LIST_LOADS)).hasSize(1);
+        assertThat(otherClient.queryRows(COUNT_ROWS)).containsExactly("0");
+        otherClient.queryRows("CREATE TABLE second_job ()");
+        client.queryRows("COMMIT");
+        assertThat(otherClient.queryRows("SELECT count(*), sum(id) FROM notes"))
+                .containsExactly(ROW_COUNT + "|" + ROW_COUNT * (ROW_COUNT + 1) / 2);
+    }
+
+    @Test
+    void blockContinuesAfterItsStagedLoadAndCanRollItBack() throws IOException {
+        client.queryRows("ALTER TABLE notes ADD loaded_at timestamptz DEFAULT now(); SET app.job = 'none'");
+        client.queryRows("BEGIN; SET app.job = 'restore'; TRUNCATE notes");
+        sendRows();
+        completeCopy("");
+        assertThat(otherClient.queryRows(LIST_LOADS)).hasSize(1);
+        assertThat(client.queryRows(COUNT_ROWS + " WHERE loaded_at = now(); SHOW app.job"))
+                .containsExactly(Integer.toString(ROW_COUNT), "restore");
+        assertThat(client.queryRows("ROLLBACK; SHOW app.job; " + COUNT_ROWS)).containsExactly("none", "0");
+    }
+
+    @Test
     void duplicateOfARowInAnEarlierPartLoadsNothingAndARetrySucceeds() throws IOException {
         sendRows();
         assertThat(completeCopy("1\tduplicate\n")).containsExactly("E:23505", "Z:I");

@@ -143,6 +143,14 @@ class StatementDescriptionTest extends ServerFixture {
     }
 
     @Test
+    void parameterCanHaveATypeOfItsOwnTransaction() throws IOException {
+        String oid = client.queryRows("BEGIN; CREATE TYPE class AS ENUM ('first'); SELECT 'class'::regtype::oid")
+                .getFirst();
+        client.add('P', "", "SELECT $1", (short) 1, Integer.parseInt(oid));
+        assertThat(client.bind("", "", "first").execute("", 0).sync()).contains("D:first");
+    }
+
+    @Test
     void argumentOfExecuteHasThePreparedEnumTypeUnderAnySearchPath() throws IOException {
         client.queryRows(
                 "CREATE TYPE class AS ENUM ('first', 'second'); CREATE SCHEMA tenant; CREATE TYPE tenant.class AS ENUM ('second', 'first')");

@@ -23,6 +23,15 @@ class TransactionSettingsTest extends ServerFixture {
     }
 
     @Test
+    void rollbackToSavepointUndoesTheRequestIdAndTheReadMode() throws IOException {
+        client.queryRows(
+                "BEGIN; SAVEPOINT s; SET ordo.request_id = 'order-1'; SET ordo.read_mode = strict; UPDATE seats SET sold = 1");
+        assertThat(client.queryRows(
+                        "ROLLBACK TO s; SHOW ordo.read_mode; COMMIT; SELECT ordo_resolve_request('order-1')"))
+                .containsExactly("session", "aborted");
+    }
+
+    @Test
     void chainKeepsTheAccessModeAfterAnError() throws IOException {
         assertThat(client.query("BEGIN READ ONLY; COMMIT AND CHAIN; SELECT 1 / 0"))
                 .contains("E:22012");

@@ -45,10 +45,9 @@ public interface PreparedSql {
     /** Plans the statement again if the catalog, the role or the search path has changed. */
     PlannedExecution planExecution(KeyValueTransaction transaction, ExecutionContext context);
 
-    /** Throws 0A000 unless a client that knows this statement's columns can read the result of planned. */
-    default void checkResultType(PreparedSql planned) {
-        if (returnsRows() != planned.returnsRows()
-                || !ResultColumn.haveSameDescription(getColumns(), planned.getColumns())) {
+    /** Throws 0A000 unless a client that knows this statement's columns can read a result with columns. */
+    default void checkColumns(List<ResultColumn> columns) {
+        if (!ResultColumn.haveSameDescription(getColumns(), columns)) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGE_MESSAGE);
         }
     }
@@ -62,7 +61,7 @@ public interface PreparedSql {
     default StatementResult execute(
             @Nullable Object[] parameters, KeyValueTransaction transaction, ExecutionContext context) {
         PlannedExecution planned = planExecution(transaction, context);
-        checkResultType(planned.getStatement());
+        checkColumns(planned.getStatement().getColumns());
         return planned.execute(parameters);
     }
 }

@@ -23,6 +23,13 @@ public final class CatalogDependencies {
         List<byte[]> keys = new ArrayList<>(List.of(CatalogKeys.SHARED_OBJECTS));
         sequenceOids.forEach(oid -> keys.add(CatalogKeys.encodeObjectKey(oid)));
         Set<Integer> remainingIds = new HashSet<>(storageIds);
+        for (SchemaChange change : catalog.getObjects(SchemaChange.class)) {
+            List<Integer> stagedIds = change.stagedStorageIds();
+            if (change.isLoad() && stagedIds != null && remainingIds.removeAll(stagedIds)) {
+                keys.add(CatalogKeys.encodeObjectKey(change.oid()));
+                keys.add(CatalogKeys.encodeObjectKey(change.tableOid()));
+            }
+        }
         for (Table table : catalog.getObjects(Table.class)) {
             boolean isUsed = remainingIds.remove(table.storageId());
             for (Index index : table.indexes()) {
