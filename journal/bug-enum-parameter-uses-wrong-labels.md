@@ -11,6 +11,8 @@ Cause: Bind chose between the prepared type and the latest committed one by thei
 
 Fix: Bind uses the transaction's catalog. EXECUTE casts its arguments to the qualified name of the type.
 
+Failed attempts: the first fix missed that the grant of a lock moves the snapshot at the next statement. Bind now moves it.
+
 Cost: none.
 
 Test: `StatementDescriptionTest.enumParameterUsesTheLabelsOfItsTransaction` and

@@ -8,8 +8,11 @@ Symptom: asyncpg's cursor returned writes that were made after it was opened, ev
 
 Cause: a portal started at its first Execute, not at Bind.
 
-Fix: `BoundQueries` opens each bound query before another statement runs. That fixes the writes that it sees, and computes no row.
+Fix: `BoundQueries` opens each bound query before another statement runs. A short query without side effects runs
+then. Any other fixes the writes that it sees, and computes no row.
 
-Cost: a transaction that runs a statement between the Bind and the Execute of a query is not replayed.
+Failed attempts: opening every query lazily kept its transaction from being replayed, so a hot row aborted it.
+
+Cost: a transaction that runs a statement between the Bind and the Execute of a long query is not replayed.
 
 Test: `CursorStateTest.portalReadsTheStateAtBind`.

@@ -8,6 +8,8 @@ import dev.ordo.sql.ast.SessionStatement;
 import dev.ordo.sql.ast.WithClause;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.WouldBlockException;
+import dev.ordo.transaction.QueryResult;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,17 @@ final class BoundQueries {
         return null;
     }
 
+    /** Returns null unless query is short and has no side effects. Unlike a lazy cursor, its result leaves the transaction replayable. */
+    private @Nullable QueryResult tryShortExecution(PreparedSql query, Portal portal) {
+        try {
+            QueryResult result = block.beginStatement().execute(query, portal.parameters, ReadMode.NON_BLOCKING);
+            block.markResultsReceived();
+            return result;
+        } catch (WouldBlockException _) {
+            return null;
+        }
+    }
+
     private void openQuery(Portal portal, ReadMode mode) {
         portal.allowsNewColumns = false;
         PreparedSql query = requireNonNull(portal.statement.sql());
@@ -78,7 +91,11 @@ final class BoundQueries {
                 block.markResultsReceived();
                 query.checkColumns(requireNonNull(portal.columns));
             } else {
-                portal.setResult(block.beginStatement().declareVolatileCursor(query, portal.parameters, false, mode));
+                QueryResult result = query.isReadOnly() ? tryShortExecution(query, portal) : null;
+                portal.setResult(
+                        result != null
+                                ? result
+                                : block.beginStatement().declareVolatileCursor(query, portal.parameters, false, mode));
             }
         } catch (SqlException e) {
             portal.failure = e;

@@ -145,9 +145,12 @@ public final class ClientSession implements AutoCloseable {
         start(false, mode -> {
             PreparedStatement statement = objects.getStatement(statementName);
             block.checkNotFailed(statement.command());
-            Suspension pending = SessionValueContext.hasEnum(statement.parameterTypes()) ? block.awaitSite() : null;
-            if (pending != null) {
-                return pending;
+            if (SessionValueContext.hasEnum(statement.parameterTypes())) {
+                Suspension pending = block.awaitSite();
+                if (pending != null) {
+                    return pending;
+                }
+                block.getTransaction().refreshCatalog(mode);
             }
             @Nullable
             Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, mode);

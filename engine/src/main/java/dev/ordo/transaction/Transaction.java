@@ -168,6 +168,13 @@ public final class Transaction {
         return recording != null && !gate.hasNewIdentity();
     }
 
+    /** Moves the snapshot as the next statement would after the grant of a lock, which may change {@link #findCatalog}. */
+    public void refreshCatalog(ReadMode mode) {
+        if (recording != null) {
+            catchUpWithLocks(mode);
+        }
+    }
+
     /** Returns the catalog that the transaction's statements have seen and changed, or null before the first. */
     public @Nullable Catalog findCatalog() {
         RecordingTransaction current = recording;

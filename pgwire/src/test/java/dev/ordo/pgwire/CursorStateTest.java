@@ -34,10 +34,11 @@ class CursorStateTest extends ServerFixture {
         assertThat(client.pipeline("ROLLBACK TO s").execute("p", 1).sync()).contains("E:55000");
     }
 
-    @Test
-    void portalReadsTheStateAtBind() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "pg_backend_pid() > 0"})
+    void portalReadsTheStateAtBind(String condition) throws IOException {
         client.pipeline("BEGIN")
-                .parse("", "SELECT id FROM seats WHERE id < 4 ORDER BY -id")
+                .parse("", "SELECT id FROM seats WHERE id < 4 AND " + condition + " ORDER BY -id")
                 .bind("p", "")
                 .sync();
         client.queryRows("SAVEPOINT s; DELETE FROM seats WHERE id = 2; INSERT INTO seats VALUES (0, 0)");
@@ -71,6 +72,25 @@ class CursorStateTest extends ServerFixture {
                         .execute("", 0)
                         .sync())
                 .containsExactly("1", "2", "D:1", "s", "D:2", "C:SELECT 1", "Z:I");
+    }
+
+    @Test
+    void updateIsReplayedBesideABoundQueryOfAnotherTable() throws IOException {
+        client.queryRows("CREATE TABLE fares AS SELECT 1 AS id; TABLE fares");
+        client.pipeline("BEGIN").parse("", "TABLE fares").bind("p", "").sync();
+        client.queryRows("UPDATE seats SET sold = sold + 1 WHERE id = 1");
+        otherClient.queryRows("UPDATE seats SET sold = sold + 1 WHERE id = 1");
+        assertThat(client.execute("p", 0).pipeline("COMMIT").sync()).contains("D:1", "C:COMMIT");
+    }
+
+    @Test
+    void boundQueryHasNoSideEffectBeforeItsExecute() throws IOException {
+        client.pipeline("BEGIN")
+                .parse("", "SELECT set_config('TimeZone', 'Asia/Tokyo', false)")
+                .bind("p", "")
+                .sync();
+        assertThat(client.queryRows("SHOW TimeZone")).containsExactly("UTC");
+        assertThat(client.execute("p", 0).sync()).contains("D:Asia/Tokyo");
     }
 
     @Test

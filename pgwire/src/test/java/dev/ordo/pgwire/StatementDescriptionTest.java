@@ -151,6 +151,21 @@ class StatementDescriptionTest extends ServerFixture {
     }
 
     @Test
+    void enumParameterUsesTheLabelsOfTheLocksPreviousHolder() throws IOException {
+        client.queryRows("CREATE TYPE tier AS ENUM ('gold')");
+        client.parse("echo", "SELECT $1::tier").sync();
+        otherClient.queryRows("BEGIN; SELECT pg_advisory_xact_lock(1)");
+        client.add('Q', "BEGIN; SELECT pg_advisory_xact_lock(1)").send();
+        await().until(() -> !otherClient
+                .queryRows("SELECT FROM pg_stat_activity WHERE wait_event = 'advisory'")
+                .isEmpty());
+        otherClient.queryRows(
+                "ALTER TYPE tier RENAME VALUE 'gold' TO 'legacy'; ALTER TYPE tier ADD VALUE 'gold'; COMMIT");
+        client.readUntilReady();
+        assertThat(client.bind("", "echo", "gold").execute("", 0).sync()).contains("D:gold");
+    }
+
+    @Test
     void argumentOfExecuteHasThePreparedEnumTypeUnderAnySearchPath() throws IOException {
         client.queryRows(
                 "CREATE TYPE class AS ENUM ('first', 'second'); CREATE SCHEMA tenant; CREATE TYPE tenant.class AS ENUM ('second', 'first')");
