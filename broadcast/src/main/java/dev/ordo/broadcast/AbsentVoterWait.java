@@ -22,7 +22,7 @@ final class AbsentVoterWait {
     private final LogPosition recoveredLastPosition;
     private final LogPosition recoveredStablePosition;
     private final boolean hasUncertainTail;
-    private final boolean lacksLastRun;
+    private final RunRecord runRecord;
     private final boolean knowsUnconfiguredSites;
     private long heardSet;
 
@@ -36,7 +36,7 @@ final class AbsentVoterWait {
         this.recoveredLastPosition = log.getLastPosition();
         this.recoveredStablePosition = log.getStablePosition();
         this.hasUncertainTail = recovered.hasUncertainTail;
-        this.lacksLastRun = recovered.lacksLastRun;
+        this.runRecord = recovered.runRecord;
         this.knowsUnconfiguredSites = recovered.knowsUnconfiguredSites;
     }
 
@@ -61,15 +61,20 @@ final class AbsentVoterWait {
                 peers.selectWithSelf(peer -> peer.isConnected && !peer.lastPosition.isAfter(log.getLastPosition()));
         boolean isFounding = log.getLastView() == 0;
         if (log.isMajority(SiteSet.of(site.id))) {
-            boolean expectsPeers =
-                    lacksLastRun || knowsUnconfiguredSites || (log.getRecipientSet() & ~reportedSet) != SiteSet.EMPTY;
+            boolean expectsPeers = runRecord.provesRollback()
+                    || (runRecord == RunRecord.UNAVAILABLE && !isFounding)
+                    || knowsUnconfiguredSites
+                    || (log.getRecipientSet() & ~reportedSet) != SiteSet.EMPTY;
+            if (runRecord == RunRecord.LATER_CONFIGURATION) {
+                return true;
+            }
             return expectsPeers ? isUptimeBelow(DEFAULT_TIMEOUTS) : !isFounding && isUptimeBelow(SOLE_VOTER_TIMEOUTS);
         }
         long absentSet = log.getVoterSet() & ~reportedSet;
         if (absentSet == SiteSet.EMPTY) {
             return false;
         }
-        if (lacksLastRun) {
+        if (runRecord.provesRollback()) {
             return true;
         }
         // Sites are usually started by ascending id, so an absent first founder has probably run before.

@@ -23,7 +23,7 @@ public final class RecoveredLog {
     Set<Long> pastIncarnations;
 
     boolean hasUncertainTail;
-    boolean lacksLastRun;
+    RunRecord runRecord = RunRecord.UNAVAILABLE;
     boolean knowsUnconfiguredSites;
 
     private final long baseView;
@@ -72,9 +72,15 @@ public final class RecoveredLog {
         hasUncertainTail = true;
     }
 
-    /** Reports evidence from outside the disk that the site has had a run which the disk does not record. */
-    public void markLastRunMissing() {
-        lacksLastRun = true;
+    public void setRunRecord(RunRecord runRecord) {
+        this.runRecord = runRecord;
+    }
+
+    public long getLastConfigurationVersion() {
+        return getStableConfiguration().version()
+                + unstableEntries.stream()
+                        .filter(entry -> entry.body() instanceof Configuration)
+                        .count();
     }
 
     /** Names the sites of the operator's settings. One that the log lacks may have been added after this disk's image. */

@@ -1,71 +1,109 @@
 package dev.ordo.server;
 
-import com.google.common.primitives.Longs;
+import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.RecoveredLog;
 import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.RunRecord;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.SiteConfiguration;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records the site's latest incarnation beside its configuration file, as evidence against a data directory that is put back
- * to an earlier run. That directory may be read-only, in which case there is no evidence.
+ * Records the site's latest incarnation and configuration version (64 bits each) beside its configuration file, as evidence
+ * against a data directory that is put back to an earlier state. That directory may be read-only.
  */
 final class LastRunFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(LastRunFile.class);
 
     private final Path file;
-    private final boolean isLastRunMissing;
-    private volatile long incarnation;
+    private final RunRecord runRecord;
+    private long incarnation;
+    private long configurationVersion;
+
+    /** Evidence of a rollback stays until this run is admitted. */
+    private boolean keepsEvidence;
 
     /** {@code pastIncarnations} are those that the data directory records. */
-    LastRunFile(SiteConfiguration configuration, List<Long> pastIncarnations) {
+    LastRunFile(SiteConfiguration configuration, List<Long> pastIncarnations, RecoveredLog recoveredLog) {
         file = configuration
                 .getFile()
                 .resolveSibling(".last-run-%s-%d".formatted(configuration.getClusterId(), configuration.getSiteId()));
-        isLastRunMissing = pastIncarnations.size() < IncarnationFile.MAX_INCARNATION_COUNT
-                && namesOtherIncarnation(file, pastIncarnations);
-        if (isLastRunMissing) {
+        configurationVersion = recoveredLog.getStableConfiguration().version();
+        runRecord = compareFile(file, pastIncarnations, recoveredLog.getLastConfigurationVersion());
+        keepsEvidence = runRecord.provesRollback();
+        if (keepsEvidence) {
             LOGGER.warn(
-                    "The data directory is older than the run in file={}, so this site votes only once a majority has readmitted it, or all voters are connected",
+                    "The data directory is older than the run in file={}, so this site waits for the other sites. If they are lost, run `ordo site recover-majority`",
                     file);
         }
     }
 
-    private static boolean namesOtherIncarnation(Path file, List<Long> incarnations) {
+    private static RunRecord compareFile(Path file, List<Long> incarnations, long lastConfigurationVersion) {
         try {
-            return !incarnations.contains(
-                    Longs.fromByteArray(StateFile.read(file).bytes()));
-        } catch (IOException _) {
-            return false;
+            ByteBuffer content = ByteBuffer.wrap(StateFile.read(file).bytes());
+            boolean isKnownRun = incarnations.contains(content.getLong());
+            if (content.getLong() > lastConfigurationVersion) {
+                return RunRecord.LATER_CONFIGURATION;
+            }
+            if (isKnownRun) {
+                return RunRecord.MATCHING;
+            }
+            return incarnations.size() < IncarnationFile.MAX_INCARNATION_COUNT
+                    ? RunRecord.LATER_RUN
+                    : RunRecord.UNAVAILABLE;
+        } catch (IOException | BufferUnderflowException _) {
+            return RunRecord.UNAVAILABLE;
         }
     }
 
-    boolean isLastRunMissing() {
-        return isLastRunMissing;
+    RunRecord getRunRecord() {
+        return runRecord;
     }
 
-    /** Records this run, which the data directory must already record. Evidence stays until this run is admitted. */
-    void recordStart(long currentIncarnation) {
+    /** Records this run, which the data directory must already record. */
+    synchronized void recordStart(long currentIncarnation) {
         incarnation = currentIncarnation;
-        if (!isLastRunMissing) {
-            writeFile();
-        }
+        writeFile();
     }
 
     void handleApplied(Entry entry) {
-        if (isLastRunMissing && entry.body() instanceof Rejoin rejoin && rejoin.incarnation() == incarnation) {
+        if (entry.body() instanceof Rejoin rejoin) {
+            handleRejoin(rejoin);
+        } else if (entry.body() instanceof Configuration configuration) {
+            recordConfiguration(configuration);
+        }
+    }
+
+    private synchronized void handleRejoin(Rejoin rejoin) {
+        if (keepsEvidence && rejoin.incarnation() == incarnation) {
+            keepsEvidence = false;
             writeFile();
         }
     }
 
+    private synchronized void recordConfiguration(Configuration configuration) {
+        configurationVersion = configuration.version();
+        writeFile();
+    }
+
     private void writeFile() {
+        if (keepsEvidence) {
+            return;
+        }
         try {
-            StateFile.writePortable(file, Longs.toByteArray(incarnation));
+            StateFile.writePortable(
+                    file,
+                    ByteBuffer.allocate(2 * Long.BYTES)
+                            .putLong(incarnation)
+                            .putLong(configurationVersion)
+                            .array());
         } catch (IOException exception) {
             LOGGER.debug("Cannot record this run in file={}: {}", file, exception.toString());
         }

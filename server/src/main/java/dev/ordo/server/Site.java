@@ -104,11 +104,11 @@ final class Site implements Node, SiteMonitor.Source {
             VoterCountFile.recordMembership(
                     configuration, logRecovery.recoveredLog().getStableConfiguration());
         }
-        LastRunFile lastRun =
-                new LastRunFile(configuration, IncarnationFile.readIncarnations(directory.getIncarnationFile()));
-        if (lastRun.isLastRunMissing()) {
-            logRecovery.recoveredLog().markLastRunMissing();
-        }
+        LastRunFile lastRun = new LastRunFile(
+                configuration,
+                IncarnationFile.readIncarnations(directory.getIncarnationFile()),
+                logRecovery.recoveredLog());
+        logRecovery.recoveredLog().setRunRecord(lastRun.getRunRecord());
 
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(watermark::close);

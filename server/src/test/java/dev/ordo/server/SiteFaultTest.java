@@ -73,6 +73,19 @@ class SiteFaultTest {
     }
 
     @Test
+    void formerOnlyVoterDoesNotVoteAlone() throws Exception {
+        sites = new TestSites(directory, 1, Map.of("broadcast.failure_timeout", "200ms"));
+        RestoredDiskTest.copyFiles(getDataDirectory(1), directory.resolve("image"));
+        sites.startAll();
+        sites.addSite(2);
+        sites.stopSite(1);
+        restoreImage(1);
+        sites.startSite(1);
+        assertThatSite1KeepsWaiting();
+        recoverMajority(1);
+    }
+
+    @Test
     void lastSiteOfShrunkenClusterKeepsItsDamagedStore() throws Exception {
         startSites(2);
         execute(1, "SELECT ordo_remove_site(2)");
@@ -93,10 +106,7 @@ class SiteFaultTest {
         restoreImage(1);
         sites.startSite(1);
         sites.startSite(3);
-        // The wait for absent voters is otherwise 5 s.
-        await().during(Duration.ofSeconds(7))
-                .atMost(TestSites.TIMEOUT)
-                .until(() -> getStatus(1).view() == 0);
+        assertThatSite1KeepsWaiting();
         sites.startAll();
     }
 
@@ -245,6 +255,13 @@ class SiteFaultTest {
         Files.createDirectories(checkpoints);
         waitUntil(() -> !Files.exists(checkpoints));
         return obstacle;
+    }
+
+    private void assertThatSite1KeepsWaiting() {
+        // The wait for absent voters is otherwise 5 s.
+        await().during(Duration.ofSeconds(7))
+                .atMost(TestSites.TIMEOUT)
+                .until(() -> getStatus(1).view() == 0);
     }
 
     /** Gives the stopped site a last entry that no other site has. */

@@ -76,6 +76,26 @@ class AbsentVoterScenarioTest {
         assertThat(scenario.cluster.checker.lossReporterIds).containsExactly(1);
     }
 
+    @Test
+    void reportsShorterLogOfLaterViewAsLater() {
+        Scenario scenario = Scenario.start(3);
+        scenario.application.stopLoad();
+        scenario.loop.runFor(SECOND);
+        scenario.network.isolate(1);
+        SiteProcess deposed = scenario.cluster.findProcess(1);
+        deposed.execute(() -> IntStream.range(0, 100).forEach(_ -> scenario.cluster.submit(deposed, new byte[1])));
+        scenario.loop.runFor(3 * SECOND);
+        scenario.cluster.kill(3);
+        scenario.network.restoreAll();
+        scenario.waitUntil(
+                "site 2 is connected",
+                () -> scenario.getStatus(1).peers().getFirst().isConnected());
+
+        assertThat(scenario.getStatus(1).peers().getFirst())
+                .matches(peer -> peer.hasLaterLog()
+                        && peer.lastSeqno() < scenario.getStatus(1).lastSeqno());
+    }
+
     /** Leaves sites 1 and 2 down, and the network whole. Site 3 must be isolated. */
     private static void rollBackSite2(Scenario scenario) {
         scenario.loop.runFor(SECOND);
