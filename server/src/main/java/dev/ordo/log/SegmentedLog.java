@@ -48,10 +48,14 @@ public final class SegmentedLog implements Closeable {
         pool = new SegmentPool(directory, segmentBytes, manifest.segments());
     }
 
+    public static Path getManifestFile(Path directory) {
+        return directory.resolve(Manifest.FILE_NAME);
+    }
+
     /** Creates an empty log that may be copied to another machine until its first write. */
     public static void createPortable(Path directory, byte[] base) throws IOException {
         Files.createDirectories(directory);
-        StateFile.writePortable(directory.resolve(Manifest.FILE_NAME), new Manifest(base, List.of()).encode());
+        StateFile.writePortable(getManifestFile(directory), new Manifest(base, List.of()).encode());
     }
 
     /**
@@ -61,7 +65,7 @@ public final class SegmentedLog implements Closeable {
     public static SegmentedLog open(Path directory, int segmentBytes) throws IOException {
         Files.createDirectories(directory);
         try {
-            StateFile.Content content = StateFile.read(directory.resolve(Manifest.FILE_NAME));
+            StateFile.Content content = StateFile.read(getManifestFile(directory));
             // A process that crashed while it replaced the manifest may have left the replacement unsynced.
             StateFile.syncPath(directory);
             String damage = content.isCopy() ? "the log in %s is a restored copy".formatted(directory) : null;
@@ -259,7 +263,7 @@ public final class SegmentedLog implements Closeable {
     }
 
     private void replaceManifest(Manifest replacement) throws IOException {
-        StateFile.write(directory.resolve(Manifest.FILE_NAME), replacement.encode());
+        StateFile.write(getManifestFile(directory), replacement.encode());
         List<Segment> removedSegments = new ArrayList<>(manifest.segments());
         removedSegments.removeAll(replacement.segments());
         manifest = replacement;

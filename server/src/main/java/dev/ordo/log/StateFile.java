@@ -27,8 +27,8 @@ public final class StateFile {
     private static final int HEADER_BYTES = 16;
     private static final long NO_BIRTH_TIME = 0;
 
-    /** The bytes of a file, and whether it is a copy of the one that {@link #write} created. */
-    public record Content(byte[] bytes, boolean isCopy) {}
+    /** The bytes of a file, and whether it is the one that {@link #write} created or a copy. Without a birth time it is neither. */
+    public record Content(byte[] bytes, boolean isCopy, boolean isOriginal) {}
 
     private StateFile() {}
 
@@ -58,9 +58,11 @@ public final class StateFile {
                     .formatted(file, version, FORMAT_VERSION));
         }
         long birthNanos = buffer.getLong();
+        boolean isOriginal = birthNanos != NO_BIRTH_TIME && birthNanos == readBirthNanos(file);
         return new Content(
                 Arrays.copyOfRange(bytes, HEADER_BYTES, checksumOffset),
-                birthNanos != NO_BIRTH_TIME && birthNanos != readBirthNanos(file));
+                birthNanos != NO_BIRTH_TIME && !isOriginal,
+                isOriginal);
     }
 
     /** Replaces {@code file} durably. */

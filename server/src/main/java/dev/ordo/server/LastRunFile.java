@@ -32,9 +32,7 @@ final class LastRunFile {
 
     /** {@code pastIncarnations} are those that the data directory records. */
     LastRunFile(SiteConfiguration configuration, List<Long> pastIncarnations, RecoveredLog recoveredLog) {
-        file = configuration
-                .getFile()
-                .resolveSibling(".last-run-%s-%d".formatted(configuration.getClusterId(), configuration.getSiteId()));
+        file = resolveFile(configuration, "last-run");
         configurationVersion = recoveredLog.getStableConfiguration().version();
         runRecord = compareFile(file, pastIncarnations, recoveredLog.getLastConfigurationVersion());
         keepsEvidence = runRecord.provesRollback();
@@ -43,6 +41,13 @@ final class LastRunFile {
                     "The data directory is older than the run in file={}, so this site waits for the other sites. If they are lost, run `ordo site recover-majority`",
                     file);
         }
+    }
+
+    /** Returns a hidden file of this site beside its configuration file. */
+    static Path resolveFile(SiteConfiguration configuration, String prefix) {
+        return configuration
+                .getFile()
+                .resolveSibling(".%s-%s-%d".formatted(prefix, configuration.getClusterId(), configuration.getSiteId()));
     }
 
     private static RunRecord compareFile(Path file, List<Long> incarnations, long lastConfigurationVersion) {

@@ -87,6 +87,8 @@ final class Site implements Node, SiteMonitor.Source {
             Consumer<String> restartRequester,
             Closer closer)
             throws IOException {
+        CleanStopFile cleanStop = new CleanStopFile(configuration, directory);
+        cleanStop.adoptCurrentCopy();
         long retentionBytes = configuration.get(Setting.LOG_RETENTION);
         SegmentedLog log = SegmentedLog.open(
                 directory.getLogDirectory(), (int) Math.min(MAX_SEGMENT_BYTES, retentionBytes / MIN_RETAINED_SEGMENTS));
@@ -111,6 +113,7 @@ final class Site implements Node, SiteMonitor.Source {
         logRecovery.recoveredLog().setRunRecord(lastRun.getRunRecord());
 
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
+        closer.register(cleanStop::recordStop);
         closer.register(watermark::close);
         preloader.awaitOtherLibraries();
         protocolThread = new ProtocolThread(threads);

@@ -5,6 +5,7 @@ import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.BroadcastStatus.Participation;
 import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.View;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -289,6 +290,12 @@ final class SiteMonitor implements AutoCloseable {
                     status.appliedSeqno(),
                     Objects.requireNonNullElse(source.describeCondition(), ""));
             loggedState = state;
+            if (status.participation() == BroadcastStatus.Participation.REMOVED
+                    && Entry.getGeneration(status.view()) > 0) {
+                LOGGER.warn(
+                        "If a forced recovery has removed this site, its rows at seqno={} may hold acknowledged commits that the cluster lacks. Keep its data directory",
+                        status.appliedSeqno());
+            }
         }
         loggerThread.schedule(this::logChanges, CHANGE_CHECK_INTERVAL_NANOS);
     }

@@ -15,8 +15,10 @@ import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteState;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.storage.BulkLoader;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.transport.Transport;
@@ -84,6 +86,56 @@ class AdministrationTest {
         Path discarded =
                 CheckpointFile.listDirectory(getDirectories(3).getDiscarded()).getFirst();
         assertThat(listSeats(restoreCluster(Backup.openVerified(discarded)))).isEqualTo("1");
+    }
+
+    @Test
+    void verifyFindsTheSameWrongRowAtMajority() throws Exception {
+        startSites(3);
+        loseUpdateAt(2, 3);
+        List<Verdict> verdicts = verifySites();
+        ExpectedFailure.assertStillFails(
+                "DIFFERS", () -> assertThat(verdicts.getFirst()).isEqualTo(Verdict.MATCH));
+    }
+
+    @Test
+    void servesNoRowThatChangedBeforeItsChecksum() throws Exception {
+        startSites(1);
+        loseUpdateAt(1);
+        String passenger = execute(sites.getConfiguration(1), "SELECT passenger FROM bookings");
+        ExpectedFailure.assertStillFails("outdated", () -> assertThat(passenger).isEqualTo("current"));
+    }
+
+    /** Gives the sites' stores an outdated row with a valid checksum. */
+    private void loseUpdateAt(int... siteIds) throws IOException, SQLException {
+        execute(
+                sites.getConfiguration(1),
+                "CREATE TABLE bookings (id int PRIMARY KEY, passenger text)",
+                "INSERT INTO bookings VALUES (1, 'out' || 'dated')");
+        sites.stopSite(1);
+        BulkLoader.Row row = StoreFiles.readStore(getDirectories(1).getStore(), store -> {
+            try (Cursor rows = store.scan(new byte[] {1}, null, false, ReadMode.BLOCKING)) {
+                while (rows.next()) {
+                    if (new String(rows.getValue(), StandardCharsets.ISO_8859_1).contains("outdated")) {
+                        return new BulkLoader.Row(rows.getKey(), rows.getValue());
+                    }
+                }
+                throw new AssertionError("the store lacks the inserted row");
+            }
+        });
+        sites.startAll();
+        await().atMost(TestSites.TIMEOUT)
+                .ignoreExceptions()
+                .untilAsserted(() -> execute(sites.getConfiguration(1), "UPDATE bookings SET passenger = 'current'"));
+        for (int siteId : siteIds) {
+            await().atMost(TestSites.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(
+                            () -> execute(sites.getConfiguration(siteId), "SELECT passenger FROM bookings"),
+                            "current"::equals);
+            sites.stopSite(siteId);
+            ingestRow(siteId, row.key(), row.value());
+            sites.startAll();
+        }
     }
 
     @Test

@@ -9,7 +9,9 @@ import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.Vote;
 import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
 import dev.ordo.recovery.OfflineSite;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.server.config.ClusterInitializer;
@@ -83,6 +85,24 @@ class SiteFaultTest {
         sites.startSite(1);
         assertThatSite1KeepsWaiting();
         recoverMajority(1);
+    }
+
+    @Test
+    void trustsOnlyCopyOfLastCleanStop() throws Exception {
+        startSites(1);
+        sites.stopSite(1);
+        RestoredDiskTest.copyFiles(getDataDirectory(1), directory.resolve("image"));
+        restoreImage(1);
+        RestoredDiskTest.copyFiles(getDataDirectory(1), directory.resolve("image"));
+        sites.startAll();
+
+        sites.stopSite(1);
+        restoreImage(1);
+        sites.startSite(1);
+        assertThat(Vote.decode(StateFile.read(getDataDirectory(1).resolve("vote"))
+                                .bytes())
+                        .isSuspect())
+                .isTrue();
     }
 
     @Test

@@ -97,7 +97,7 @@ class AbsentVoterScenarioTest {
     }
 
     /** Leaves sites 1 and 2 down, and the network whole. Site 3 must be isolated. */
-    private static void rollBackSite2(Scenario scenario) {
+    static void rollBackSite2(Scenario scenario) {
         scenario.loop.runFor(SECOND);
         SimulatedDisk image = scenario.cluster.getSite(2).disk.copy();
         scenario.measureWorstLatencyMillis(() -> {}, SECOND, 1, 2);

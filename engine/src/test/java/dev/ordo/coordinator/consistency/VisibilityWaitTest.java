@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.coordinator.Counters;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.Message;
 import dev.ordo.storage.MemoryStore;
 import java.util.ArrayList;
@@ -32,6 +33,13 @@ class VisibilityWaitTest {
         applyLease(2, false, 1_000, 1_000, 1_000);
         applyLease(2, false, 1_300, 4_300, 4_300);
         assertThatLeaseIsCovered(2, 4_300);
+    }
+
+    @Test
+    void coversLeaseAfterSuspensionThatNoClockShows() {
+        applyLease(2, false, 1_000, 1_000, 1_000);
+        applyLease(2, false, 1_300, 1_300, 4_300);
+        ExpectedFailure.assertStillFails("greater than or equal", () -> assertThatLeaseIsCovered(2, 4_300));
     }
 
     @Test
