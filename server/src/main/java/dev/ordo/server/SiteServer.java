@@ -72,6 +72,10 @@ public final class SiteServer implements AutoCloseable {
             server.directory.syncSiteFiles(configuration);
             server.preloader.awaitStorage();
             server.startSite();
+            server.threads
+                    .createFactory("quarantine-check")
+                    .newThread(server::watchUnreadableStore)
+                    .start();
         } catch (IOException | RuntimeException exception) {
             server.close();
             throw exception;
@@ -287,8 +291,24 @@ public final class SiteServer implements AutoCloseable {
             return false;
         }
         LOGGER.error("The store is damaged, and will be copied from another site: {}", cause.getMessage());
-        new StoreDirectories(directory.getPath()).quarantineStore(String.valueOf(cause.getMessage()));
+        StoreDirectories directories = new StoreDirectories(directory.getPath());
+        if (cause.isCorruption()) {
+            directories.quarantineStore(String.valueOf(cause.getMessage()));
+        } else {
+            directories.quarantineUnreadableStore(String.valueOf(cause.getMessage()));
+        }
         return true;
+    }
+
+    /** Read errors of shared storage can quarantine a majority, which then has no donor. */
+    private void watchUnreadableStore() {
+        StoreDirectories directories = new StoreDirectories(directory.getPath());
+        while (!isClosed) {
+            if (site != null && getStatus().sequencerId() == 0 && directories.releaseReadableStore()) {
+                restartSite("the store is readable again");
+            }
+            Uninterruptibles.sleepUninterruptibly(STORE_RETRY_DELAY);
+        }
     }
 
     private void stopSite() throws IOException {

@@ -189,6 +189,15 @@ class SiteFaultTest {
     }
 
     @Test
+    void returnsToReadableStoreIfNoMajorityWorks() throws Exception {
+        startSites(1);
+        sites.stopSite(1);
+        new StoreDirectories(getDataDirectory(1)).quarantineUnreadableStore("test");
+        sites.startAll();
+        execute(1, "SELECT * FROM seats");
+    }
+
+    @Test
     void repeatsRestartUntilWritesSucceed() throws Exception {
         startSites(1);
         Path obstacle = failRestart();
