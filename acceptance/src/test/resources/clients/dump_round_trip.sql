@@ -21,3 +21,9 @@ CREATE FUNCTION compute_fare(base int DEFAULT get_base_fare()) RETURNS int LANGU
 
 CREATE FUNCTION get_trip(trip_id int) RETURNS trips LANGUAGE sql STABLE AS 'SELECT * FROM public.trips WHERE id = trip_id';
 CREATE TABLE alerts (trip_id int CHECK ((get_trip(trip_id)).name <> 'closed'));
+
+CREATE VIEW currencies AS SELECT id, name, array_agg(currency) FROM trips GROUP BY id;
+CREATE FUNCTION count_trips() RETURNS bigint IMMUTABLE
+    RETURN (WITH trips AS (SELECT * FROM trips) SELECT count(*) FROM trips) + (jsonb_populate_record(NULL::trips, '{"id": 1}')).id;
+CREATE TABLE reports (id int CHECK (count_trips() > 0));
+INSERT INTO reports VALUES (1);

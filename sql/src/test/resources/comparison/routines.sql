@@ -139,3 +139,14 @@ REVOKE EXECUTE ON FUNCTION stock_count FROM PUBLIC
 SET ROLE seller
 SELECT stock_count()
 SET ROLE ordo
+CREATE SCHEMA staging
+CREATE TABLE staging.sales (id int)
+CREATE PROCEDURE staging.add_sale() LANGUAGE sql BEGIN ATOMIC INSERT INTO staging.sales VALUES (1); END
+CREATE FUNCTION staging.count_sales() RETURNS bigint RETURN (SELECT count(sales.id) FROM staging.sales)
+CREATE FUNCTION double_sales() RETURNS bigint RETURN 2 * staging.count_sales()
+ALTER SCHEMA staging RENAME TO live
+ALTER TABLE live.sales RENAME TO live_sales
+CREATE SCHEMA staging
+CREATE TABLE staging.sales (id int)
+CALL live.add_sale()
+SELECT double_sales(), (SELECT count(*) FROM staging.sales)

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,25 +68,46 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
     /** As {@link #rewriteQuery} for any statement, and also its targets and the relations that no WITH query may hide. */
     public String rewriteStatement(String statementText) {
         Statement statement = Parser.parseStatement(statementText).statement();
-        List<String> withNames = SyntaxTrees.findAll(statement, WithClause.CommonTableExpression.class).stream()
-                .map(WithClause.CommonTableExpression::name)
-                .toList();
         List<QualifiedName> names = new ArrayList<>();
         SyntaxTrees.findAll(statement, FromItem.Relation.class).stream()
                 .map(FromItem.Relation::name)
-                .filter(name -> !withNames.contains(name.name()))
+                .filter(name -> name.schema() == null && !mayDenoteWithQuery(name, statement))
                 .forEach(names::add);
         SyntaxTrees.findAll(statement, DmlStatement.Insert.class).forEach(insert -> names.add(insert.table()));
         SyntaxTrees.findAll(statement, DmlStatement.Update.class).forEach(update -> names.add(update.table()));
         SyntaxTrees.findAll(statement, DmlStatement.Delete.class).forEach(delete -> names.add(delete.table()));
         TextEditor editor = new TextEditor(statementText);
         names.forEach(name -> replaceName(editor, name, catalog.findRelation(name, searchPath)));
+        for (TypeName type : SyntaxTrees.findAll(statement, TypeName.class)) {
+            replaceName(editor, type.name(), catalog.findRowType(type, searchPath));
+        }
+        // Only the types of its arguments could tell which overload a call denotes.
         return rewriteText(
-                editor.getText(), Parser.parseStatement(editor.getText()).statement());
+                editor,
+                statement,
+                overloads -> overloads.stream()
+                                .map(routine -> Identifiers.quote(nameMapper.apply(routine)))
+                                .distinct()
+                                .count()
+                        == 1);
+    }
+
+    /** A WITH query that is not recursive does not see itself. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean mayDenoteWithQuery(QualifiedName name, Statement statement) {
+        return SyntaxTrees.findAll(statement, WithClause.class).stream()
+                .anyMatch(with -> with.expressions().stream()
+                        .anyMatch(query -> query.name().equals(name.name())
+                                && (with.isRecursive()
+                                        || SyntaxTrees.findAll(query.statement(), FromItem.Relation.class).stream()
+                                                .noneMatch(item -> item.name() == name))));
     }
 
     private String rewriteText(String text, Object tree) {
-        TextEditor editor = new TextEditor(text);
+        return rewriteText(new TextEditor(text), tree, overloads -> !overloads.isEmpty());
+    }
+
+    private String rewriteText(TextEditor editor, Object tree, Predicate<List<Routine>> isCallRewritten) {
         for (TypeName type : SyntaxTrees.findAll(tree, TypeName.class)) {
             if (type.name().schema() != null || Types.findByName(type.name().name()) == null) {
                 replaceName(editor, type.name(), catalog.findEnum(type.name(), searchPath));
@@ -97,7 +119,7 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
                     && !FunctionRegistry.getBuiltin()
                             .getOverloads(call.name().name())
                             .isEmpty();
-            if (!routines.isEmpty() && !canBeBuiltin) {
+            if (!canBeBuiltin && isCallRewritten.test(routines)) {
                 replaceName(editor, call.name(), routines.getFirst());
             }
         }

@@ -104,7 +104,7 @@ public record Routine(
                                 mapper.apply(parameter.defaultValue()),
                                 parameter.relationOid()))
                 .toList();
-        return copy(header, newParameters);
+        return copy(header, newParameters, body);
     }
 
     /** Returns the parameters that form the result. */
@@ -116,10 +116,14 @@ public record Routine(
 
     @Override
     public Routine withHeader(ObjectHeader newHeader) {
-        return copy(newHeader, parameters);
+        return copy(newHeader, parameters, body);
     }
 
-    private Routine copy(ObjectHeader newHeader, List<Parameter> newParameters) {
+    public Routine withBody(String newBody) {
+        return copy(header, parameters, newBody);
+    }
+
+    private Routine copy(ObjectHeader newHeader, List<Parameter> newParameters, String newBody) {
         return new Routine(
                 newHeader,
                 isProcedure,
@@ -128,7 +132,7 @@ public record Routine(
                 returnRelationOid,
                 returnsSet,
                 language,
-                body,
+                newBody,
                 volatility,
                 isStrict,
                 isSecurityDefiner,

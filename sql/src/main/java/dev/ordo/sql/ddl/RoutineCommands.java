@@ -14,14 +14,12 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE FUNCTION and CREATE PROCEDURE. */
@@ -47,7 +45,9 @@ final class RoutineCommands {
                 returnRelation != null ? returnRelation.oid() : 0,
                 statement.returnsSet(),
                 Routine.Language.valueOf(statement.language().toUpperCase(Locale.ROOT)),
-                statement.hasStandardBody() ? qualifyNames(statement.body()) : statement.body(),
+                statement.hasStandardBody()
+                        ? StandardBodies.rewriteBody(statement.body(), context.createQualifier())
+                        : statement.body(),
                 Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
                 statement.isStrict(),
                 statement.isSecurityDefiner(),
@@ -68,13 +68,6 @@ final class RoutineCommands {
         }
         context.editor.put(routine);
         context.support.validateRoutine(context.getCatalog(), routine);
-    }
-
-    /** PostgreSQL binds a RETURN or BEGIN ATOMIC body when it is defined, so the caller's search path has no effect. */
-    private String qualifyNames(String body) {
-        return Parser.parseScript(body).stream()
-                .map(statement -> context.createQualifier().rewriteStatement(statement.text()))
-                .collect(Collectors.joining(";\n"));
     }
 
     static SqlException createDuplicateError(String name) {

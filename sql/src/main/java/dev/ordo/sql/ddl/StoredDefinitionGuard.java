@@ -40,6 +40,9 @@ final class StoredDefinitionGuard {
 
     /** Checks every definition that statement, which has run, may have affected. */
     void preserveDefinitions(DdlStatement statement) {
+        if (statement instanceof DdlStatement.Rename || statement instanceof DdlStatement.AlterTable) {
+            StandardBodies.applyRenames(oldCatalog, context);
+        }
         Set<String> fragments = findAffectedFragments(statement);
         if (fragments.isEmpty()) {
             return;

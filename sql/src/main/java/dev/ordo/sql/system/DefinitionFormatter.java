@@ -23,7 +23,6 @@ import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -70,15 +69,8 @@ final class DefinitionFormatter {
             return null;
         }
         return value.expression() instanceof Expression.StringLiteral literal
-                ? Identifiers.quoteLiteral(literal.value()) + "::" + formatUnlimitedType(column.type())
+                ? Identifiers.quoteLiteral(literal.value()) + "::" + names.formatUnlimitedType(column.type())
                 : formatCondition(value, isOperand(value.expression()));
-    }
-
-    /** Returns the name of type for a cast that cuts no value. {@code character} would mean {@code character(1)}. */
-    private String formatUnlimitedType(SqlType type) {
-        return type.scalarType().kind() == TypeKind.PADDED_TEXT
-                ? "bpchar" + (type.isArray() ? "[]" : "")
-                : names.formatType(type.withoutModifier());
     }
 
     private static boolean isOperand(Expression expression) {

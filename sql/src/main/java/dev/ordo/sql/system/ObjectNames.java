@@ -17,6 +17,7 @@ import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.Objects;
@@ -169,5 +170,12 @@ public final class ObjectNames {
         return catalog.findObject(element.oid()) instanceof EnumDefinition definition
                 ? format(definition) + (type.isArray() ? "[]" : "")
                 : type.toString();
+    }
+
+    /** Returns the name of type for a cast that cuts no value. {@code character} would mean {@code character(1)}. */
+    String formatUnlimitedType(SqlType type) {
+        return type.scalarType().kind() == TypeKind.PADDED_TEXT
+                ? "bpchar" + (type.isArray() ? "[]" : "")
+                : formatType(type.withoutModifier());
     }
 }

@@ -122,8 +122,8 @@ public final class SystemFunctions {
         if (type == null) {
             return call.getInt(0) == 0 ? "-" : "???";
         }
-        if (type.isSameAs(Types.BPCHAR) && call.arguments()[1] != null && call.getInt(1) < 0) {
-            return type.name(); // "character" would mean a length of 1.
+        if (call.arguments()[1] != null && call.getInt(1) < 0) {
+            return call.getNames().formatUnlimitedType(type);
         }
         return call.getNames().formatType(call.arguments()[1] == null ? type : type.withModifier(call.getInt(1)));
     }
