@@ -48,6 +48,8 @@ final class Donor implements BulkTransport.Handler {
     /** Lets each of a joiner's channels receive a chunk within its timeout. */
     private static final int MIN_BYTES_PER_SECOND = 1 << 20;
 
+    final RecoveryConsent recoveryConsent = new RecoveryConsent();
+
     private final Source source;
     private final Path checkpointsDirectory;
     private final TransferSettings settings;
@@ -78,6 +80,11 @@ final class Donor implements BulkTransport.Handler {
             when source.findRefusalReason(channel.getPeerId(), true) == null -> {
                 source.startVerification();
                 channel.send(new KeepAlive());
+            }
+            case TransferMessage.RequestRecoveryConsent(long version)
+            when !ReplicaTable.isReplicaId(channel.getPeerId()) -> {
+                String refusal = recoveryConsent.tryConsent(channel.getPeerId(), version);
+                channel.send(refusal == null ? new KeepAlive() : new Refusal(refusal));
             }
             case TransferMessage other -> channel.send(new Refusal("unexpected first message " + other));
         }

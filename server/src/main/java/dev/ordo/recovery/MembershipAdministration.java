@@ -8,6 +8,7 @@ import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.transport.BulkTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +24,18 @@ final class MembershipAdministration {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final RecoveryHost host;
+    private final BulkTransport transport;
+    private final RecoveryConsent consent;
     private final Supplier<Configuration> appliedConfiguration;
 
-    MembershipAdministration(RecoveryHost host, Supplier<Configuration> appliedConfiguration) {
+    MembershipAdministration(
+            RecoveryHost host,
+            BulkTransport transport,
+            RecoveryConsent consent,
+            Supplier<Configuration> appliedConfiguration) {
         this.host = host;
+        this.transport = transport;
+        this.consent = consent;
         this.appliedConfiguration = appliedConfiguration;
     }
 
@@ -118,6 +127,11 @@ final class MembershipAdministration {
                         .formatted(survivorIds, status.lastSeqno(), lostIds);
         if (!acceptsDataLoss) {
             return "Nothing was changed. A recovery has this effect: " + consequences;
+        }
+        String refusal = consent.collectConsents(
+                transport, status.siteId(), survivorIds, status.configuration().version());
+        if (refusal != null) {
+            throw createWrongState(refusal);
         }
         host.forceConfiguration(survivorIds);
         awaitVersion(status.configuration().version() + 1);

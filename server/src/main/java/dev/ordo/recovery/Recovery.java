@@ -79,7 +79,7 @@ public final class Recovery implements AutoCloseable {
                 configuration.getSiteId(), host, directories, transport, transferSettings, this::submitCommand);
         this.donor = new Donor(new DonorSource(), directories.getCheckpoints(), transferSettings);
         this.verifier = new Verifier(configuration.getSiteId(), COMMAND_TIMEOUT, repair);
-        this.membership = new MembershipAdministration(host, () -> {
+        this.membership = new MembershipAdministration(host, transport, donor.recoveryConsent, () -> {
             try (Snapshot snapshot = store.acquireSnapshot()) {
                 return readOrderState(snapshot).getConfiguration();
             }

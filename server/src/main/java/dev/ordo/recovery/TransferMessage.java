@@ -15,6 +15,7 @@ import java.util.List;
     @JsonSubTypes.Type(TransferMessage.KeepAlive.class),
     @JsonSubTypes.Type(TransferMessage.ReadFile.class),
     @JsonSubTypes.Type(TransferMessage.RequestVerification.class),
+    @JsonSubTypes.Type(TransferMessage.RequestRecoveryConsent.class),
     @JsonSubTypes.Type(TransferMessage.Refusal.class)
 })
 sealed interface TransferMessage {
@@ -32,6 +33,9 @@ sealed interface TransferMessage {
 
     /** Asks the other site to start a verification. It answers with {@link KeepAlive}. */
     record RequestVerification() implements TransferMessage {}
+
+    /** Asks for a {@link RecoveryConsent}, which the other site gives with {@link KeepAlive}. */
+    record RequestRecoveryConsent(long configurationVersion) implements TransferMessage {}
 
     /** The donor's last message on a channel. */
     record Refusal(String reason) implements TransferMessage {}
