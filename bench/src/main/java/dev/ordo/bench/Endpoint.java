@@ -11,7 +11,7 @@ import java.util.Properties;
 public record Endpoint(String url, String user, String password) {
     /** Returns an endpoint whose password is the environment variable {@code ORDO_PASSWORD}, or empty. */
     public static Endpoint createWithEnvironmentPassword(String url, String user) {
-        return new Endpoint(url, user, Objects.requireNonNullElse(System.getenv("ORDO_PASSWORD"), ""));
+        return new Endpoint(url, user, Objects.requireNonNullElse(EnvironmentPassword.readPassword(), ""));
     }
 
     public Connection connect(String applicationName) throws SQLException {

@@ -78,10 +78,22 @@ public final class BulkImport {
     public static Backup createBackup(
             Path directory, ScramVerifier password, String schema, List<Source> sources, Consumer<String> progress)
             throws IOException {
+        return createBackup(directory, password, schema, DateOrder.UNSPECIFIED, sources, progress);
+    }
+
+    /** As above, and reads the dates in schema by schemaDateOrder. */
+    public static Backup createBackup(
+            Path directory,
+            ScramVerifier password,
+            String schema,
+            DateOrder schemaDateOrder,
+            List<Source> sources,
+            Consumer<String> progress)
+            throws IOException {
         List<Copy> copies = sources.stream().map(BulkImport::parseCopy).toList();
         return Backup.create(directory, Runtime.getRuntime().availableProcessors(), storeDirectory -> {
             BulkImport bulkImport = new BulkImport(storeDirectory, progress);
-            bulkImport.createSchema(password, schema);
+            bulkImport.createSchema(password, schema, schemaDateOrder);
             for (int index = 0; index < sources.size(); index++) {
                 try (InputStream input = sources.get(index).data().openStream()) {
                     bulkImport.importTable(
@@ -105,11 +117,14 @@ public final class BulkImport {
         }
     }
 
-    private void createSchema(ScramVerifier password, String schema) {
+    private void createSchema(ScramVerifier password, String schema, DateOrder dateOrder) {
         try (RocksStore store = RocksStore.open(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
             Engine.createFoundingState(store, PLACEHOLDER, password.format());
             BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
             ImportContext context = ImportContext.createWithoutRows(timestamp);
+            if (dateOrder != DateOrder.UNSPECIFIED) {
+                context.setDateOrder(dateOrder);
+            }
             new ImportSchema(sqlEngine, transaction, context, progress).runScript(schema);
             nextRowId = context.nextRowId();
             commit(store, transaction);

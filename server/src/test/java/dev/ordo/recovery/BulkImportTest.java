@@ -1,11 +1,13 @@
 package dev.ordo.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.io.ByteSource;
 import dev.ordo.sql.auth.ScramVerifier;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.DateOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,6 +53,20 @@ class BulkImportTest {
                 CREATE VIEW tenant AS SELECT current_setting('app.tenant', true);
                 """;
         assertThat(failImport(schema, "trips", "1\t0\n").code()).isEqualTo("23514");
+    }
+
+    @Test
+    void readsTheDatesOfTheSchemaInTheGivenOrder() {
+        var source =
+                new BulkImport.Source("trips", "", ByteSource.wrap("2024-03-20\n".getBytes(StandardCharsets.UTF_8)));
+        assertThatThrownBy(() -> BulkImport.createBackup(
+                        directory.resolve("backup"),
+                        ScramVerifier.create("password"),
+                        "CREATE TABLE trips (day date CHECK (day > '03.04.2024'))",
+                        DateOrder.DMY,
+                        List.of(source),
+                        _ -> {}))
+                .hasMessageContaining("violates check constraint");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.ordo.cli.cluster;
 
 import com.google.common.base.Splitter;
+import dev.ordo.bench.EnvironmentPassword;
 import dev.ordo.cli.site.ArchiveOptions;
 import dev.ordo.recovery.Backup;
 import dev.ordo.server.config.PrivateFiles;
@@ -70,11 +71,11 @@ public final class ClusterCommand {
         }
 
         LocalCluster create(Path directory, ClusterLayout layout) throws IOException {
-            if (backupDirectory != null && System.getenv("ORDO_PASSWORD") == null) {
+            if (backupDirectory != null && EnvironmentPassword.readPassword() == null) {
                 throw new IllegalArgumentException("--restore needs the backup's password in ORDO_PASSWORD");
             }
             String password =
-                    Objects.requireNonNullElseGet(System.getenv("ORDO_PASSWORD"), PrivateFiles::generatePassword);
+                    Objects.requireNonNullElseGet(EnvironmentPassword.readPassword(), PrivateFiles::generatePassword);
             if (backupDirectory != null) {
                 return archive.restoreBackup(
                         Backup.openVerified(backupDirectory),

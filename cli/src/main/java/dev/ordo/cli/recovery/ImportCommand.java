@@ -1,6 +1,7 @@
 package dev.ordo.cli.recovery;
 
 import com.google.common.io.MoreFiles;
+import dev.ordo.bench.EnvironmentPassword;
 import dev.ordo.recovery.Backup;
 import dev.ordo.recovery.BulkImport;
 import dev.ordo.sql.auth.ScramVerifier;
@@ -64,7 +65,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        String password = System.getenv("ORDO_PASSWORD");
+        String password = EnvironmentPassword.readPassword();
         if (password == null || password.isEmpty()) {
             throw new IllegalArgumentException("set ORDO_PASSWORD to the password of the user ordo");
         }
@@ -73,7 +74,12 @@ public final class ImportCommand implements Callable<Integer> {
                 sources.stream().map(this::parseSource).toList();
         try {
             Backup backup = BulkImport.createBackup(
-                    outputDirectory, ScramVerifier.create(password), readSchema(), parsedSources, output::println);
+                    outputDirectory,
+                    ScramVerifier.create(password),
+                    readSchema(),
+                    dateOrder,
+                    parsedSources,
+                    output::println);
             output.println("Created " + backup.getSummary().format());
             return 0;
         } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package dev.ordo.cli.recovery;
 
+import dev.ordo.bench.EnvironmentPassword;
 import dev.ordo.recovery.OfflineSite;
 import dev.ordo.recovery.PasswordReset;
 import dev.ordo.server.config.CertificateRotation;
@@ -124,7 +125,7 @@ public final class SiteCommand {
                             description = "The user (default: ordo).")
                     String userName)
             throws IOException {
-        String password = System.getenv("ORDO_PASSWORD");
+        String password = EnvironmentPassword.readPassword();
         if (password == null) {
             throw new IllegalArgumentException("set ORDO_PASSWORD to the new password");
         }

@@ -1,5 +1,6 @@
 package dev.ordo.cli.site;
 
+import dev.ordo.bench.EnvironmentPassword;
 import dev.ordo.server.config.ClusterInitializer;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
@@ -29,7 +30,7 @@ public final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<ClusterInitializer.Site> sites = options.readSites();
-        String givenPassword = System.getenv("ORDO_PASSWORD");
+        String givenPassword = EnvironmentPassword.readPassword();
         String password = Objects.requireNonNullElseGet(givenPassword, PrivateFiles::generatePassword);
         ClusterInitializer.initializeCluster(sites, options.getAuthorityDirectory(), password, options.getSettings());
         PrintWriter output = command.commandLine().getOut();
