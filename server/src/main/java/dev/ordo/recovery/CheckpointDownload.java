@@ -2,6 +2,7 @@ package dev.ordo.recovery;
 
 import static dev.ordo.recovery.TransferChannel.CHUNK_BYTES;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.ordo.recovery.TransferChannel.RefusedException;
 import dev.ordo.recovery.TransferMessage.Manifest;
 import dev.ordo.recovery.TransferMessage.ReadFile;
@@ -56,6 +57,14 @@ final class CheckpointDownload implements AutoCloseable {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final ExecutorService workers = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("ordo-download-", 1).daemon().factory());
+
+    /** Makes the chunks of a partial file durable. */
+    interface ChunkSyncer {
+        void syncChunks(FileChannel file) throws IOException;
+    }
+
+    @VisibleForTesting
+    ChunkSyncer chunkSyncer = file -> file.force(false);
 
     /** Prepares {@code directory}: deletes every file that is not part of {@code manifest}. */
     CheckpointDownload(
@@ -210,9 +219,9 @@ final class CheckpointDownload implements AutoCloseable {
         }
 
         /** A failure ends the download: the lost pages stay readable, so neither a later fsync nor the checksums show it. */
-        private static void syncChunks(FileChannel output) {
+        private void syncChunks(FileChannel output) {
             try {
-                output.force(false);
+                chunkSyncer.syncChunks(output);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -5,19 +5,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
+import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.broadcast.View;
+import dev.ordo.recovery.Backup;
 import dev.ordo.replica.AppliedLog;
 import dev.ordo.server.TestSites;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.MessageCodec;
+import dev.ordo.statemachine.StateMachine;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.RocksStore;
+import dev.ordo.storage.StoreFiles;
+import dev.ordo.transaction.Engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +120,67 @@ class ArchiveTest {
             waitForArchivedSeqno(30);
         }
         assertThat(readViews(30)).isEqualTo(listViews(entries));
+    }
+
+    /** After a failed fsync, readable pages may not be on the disk, and only writing them again makes them dirty. */
+    @Test
+    void writesTheLastSegmentAgainBeforeItContinues() throws IOException {
+        List<Entry> entries = createEntries(1, 20, 0);
+        Path file = Files.setLastModifiedTime(writeSegment(1, entries.subList(0, 10)), FileTime.fromMillis(0));
+        byte[] content = Files.readAllBytes(file);
+        try (Archiver _ = startArchiver(createLog(entries, 20), 1)) {
+            waitForArchivedSeqno(20);
+        }
+        assertThat(Files.getLastModifiedTime(file).toMillis()).isPositive();
+        assertThat(file).hasBinaryContent(content);
+    }
+
+    /** Three sites send leases in turn, one every 50 ms, and the clock of site 1 is an hour ahead. */
+    @Test
+    void fastClockDoesNotEndARecoveryEarly() throws IOException {
+        Configuration configuration = new Configuration(
+                1,
+                IntStream.rangeClosed(1, 3)
+                        .mapToObj(id -> new Configuration.Site(id, true, ""))
+                        .toList());
+        Backup base = Backup.create(directory.resolve("base"), 1, path -> {
+            try (RocksStore store = RocksStore.open(path, StoreFiles.OFFLINE_OPTIONS)) {
+                Engine.createFoundingState(store, configuration, "");
+                store.advanceDurableLogSeqno(1);
+            }
+        });
+        MemoryStore store = new MemoryStore();
+        Engine.createFoundingState(store, configuration, "");
+        StateMachine machine = Engine.createOfflineStateMachine(store, List.of());
+        long startMillis = System.currentTimeMillis();
+        List<Entry> entries = new ArrayList<>();
+        long digest = 0;
+        for (int seqno = 2; seqno < 250; seqno++) {
+            int siteId = 1 + seqno % 3;
+            Message lease = new Message.Lease(
+                    startMillis + seqno * 50L + (siteId == 1 ? 3_600_000 : 0), 3, seqno - 1, digest, false, false, 0);
+            entries.add(new Entry(
+                    seqno,
+                    0,
+                    0,
+                    new Payload(
+                            siteId,
+                            0,
+                            seqno,
+                            true,
+                            MessageCodec.encodeBatch(seqno, MessageCodec.encodeMessage(lease)))));
+            DecodedEntry decoded = new DecodedEntry(entries.getLast());
+            machine.apply(decoded);
+            digest = decoded.getStateDigest();
+        }
+        writeSegment(1, entries);
+
+        Backup recovered = PointInTimeRecovery.recoverBackup(
+                base,
+                List.of(getArchive()),
+                new RecoveryTarget.AtTime(Instant.ofEpochMilli(startMillis + 200 * 50)),
+                directory.resolve("recovered"));
+        assertThat(recovered.getSummary().seqno()).isBetween(200L - 4000 / 50, 200L);
     }
 
     private Archiver startArchiver(AppliedLog log, long view) {

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.ordo.broadcast.BroadcastStatus;
@@ -9,6 +10,7 @@ import dev.ordo.broadcast.BroadcastStatus.PeerStatus;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.storage.RocksStore;
+import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +49,7 @@ class StateTransferTest {
     private final List<Integer> servingSiteIds = new CopyOnWriteArrayList<>();
     private final Map<Integer, String> refusalReasons = new ConcurrentHashMap<>();
     private final AtomicInteger chunkCount = new AtomicInteger();
+    private volatile int extraFileBytes;
     private StateChecksum expectedChecksum;
 
     @BeforeEach
@@ -66,9 +70,13 @@ class StateTransferTest {
                 }
 
                 @Override
-                public OrderState createCheckpoint(Path checkpointDirectory) {
+                public OrderState createCheckpoint(Path checkpointDirectory) throws IOException {
                     servingSiteIds.add(siteId);
-                    return OrderState.createFounding(CONFIGURATION, store.createCheckpoint(checkpointDirectory));
+                    long seqno = store.createCheckpoint(checkpointDirectory);
+                    if (extraFileBytes > 0) {
+                        Files.write(checkpointDirectory.resolve("extra"), new byte[extraFileBytes]);
+                    }
+                    return OrderState.createFounding(CONFIGURATION, seqno);
                 }
             };
             network.getTransport(siteId).setBulkHandler(new Donor(source, directories.getCheckpoints(), SETTINGS));
@@ -87,6 +95,36 @@ class StateTransferTest {
     void copiesFromTheNearestSiteThatIsNotTheSequencer() throws IOException {
         startJoiner(4).checkInstalled();
         assertThat(servingSiteIds).containsExactly(2);
+    }
+
+    @Test
+    void oneFailedSyncEndsTheDownload() throws IOException {
+        extraFileBytes = 5 << 20;
+        BulkTransport transport = network.getTransport(4);
+        try (TransferChannel control = new TransferChannel(transport.openChannel(2, TEST_TIMEOUT), TEST_TIMEOUT)) {
+            control.send(new TransferMessage.OpenCheckpoint());
+            try (CheckpointDownload download = new CheckpointDownload(
+                    transport,
+                    2,
+                    control.receive(TransferMessage.Manifest.class),
+                    getDirectories(4).getIncoming(),
+                    SETTINGS)) {
+                AtomicBoolean hasFailed = new AtomicBoolean();
+                download.chunkSyncer = _ -> {
+                    if (!hasFailed.getAndSet(true)) {
+                        throw new IOException("Input/output error");
+                    }
+                };
+                download.start();
+                assertThatThrownBy(() -> {
+                            while (!download.awaitCompletion(Duration.ofMillis(100))) {
+                                control.send(new TransferMessage.KeepAlive());
+                                control.receive(TransferMessage.KeepAlive.class);
+                            }
+                        })
+                        .hasMessageContaining("Input/output error");
+            }
+        }
     }
 
     @Test
