@@ -151,8 +151,8 @@ public final class ReplicationSlots {
     private SlotTable.Slot awaitFreeSlot(String name, boolean waitsForConsumer) {
         applyMessage(new Message.Barrier());
         long changeSeqno = site.stateMachine.getSlotChangeSeqno(name);
-        long changeNanos = site.scheduler.getNanoTime();
-        int renewalCount = 0;
+        long startNanos = site.scheduler.getNanoTime();
+        long changeNanos = startNanos;
         while (true) {
             try (Snapshot snapshot = site.store.acquireSnapshot()) {
                 SlotTable.Slot slot = SlotTable.read(snapshot).getSlot(name);
@@ -161,7 +161,6 @@ public final class ReplicationSlots {
                 if (site.stateMachine.getSlotChangeSeqno(name) != changeSeqno) {
                     changeSeqno = site.stateMachine.getSlotChangeSeqno(name);
                     changeNanos = site.scheduler.getNanoTime();
-                    renewalCount++;
                 } else if (!slot.isTemporary()
                         && site.lease.isCurrent()
                         && site.scheduler.getNanoTime() - changeNanos
@@ -169,7 +168,8 @@ public final class ReplicationSlots {
                     applyMessage(new Message.ChangeSlot(SlotTable.Action.RELEASE, name, slot.ownerToken(), 0));
                     return slot;
                 }
-                boolean isRenewed = renewalCount > 1;
+                boolean isRenewed =
+                        changeNanos - startNanos > TimeUnit.MILLISECONDS.toNanos(SlotLease.RENEWAL_INTERVAL_MILLIS);
                 if (!slot.isActive(
                                 ClusterRecord.read(snapshot, ReadMode.BLOCKING).getOrderedTimeMillis())
                         || (!waitsForConsumer && (isRenewed || slot.isTemporary()))

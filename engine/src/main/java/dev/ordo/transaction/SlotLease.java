@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 public final class SlotLease {
     static final long RENEWAL_INTERVAL_MILLIS = SlotTable.LEASE_MILLIS / 4;
 
+    /** Groups a consumer's confirmations. One that is not ordered when its site fails is lost. */
+    private static final long CONFIRMATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final SiteServices site;
     private final String slotName;
     private final boolean isTemporary;
     private final long ownerToken;
     private long confirmedPosition;
+    private boolean isConfirmationScheduled;
     private @Nullable CompletableFuture<?> release;
 
     SlotLease(SiteServices site, String slotName, boolean isTemporary) {
@@ -38,7 +42,14 @@ public final class SlotLease {
     }
 
     public synchronized void confirmPosition(long position) {
-        confirmedPosition = Math.max(confirmedPosition, position);
+        if (position <= confirmedPosition) {
+            return;
+        }
+        confirmedPosition = position;
+        if (!isConfirmationScheduled) {
+            isConfirmationScheduled = true;
+            site.scheduler.schedule(this::sendConfirmation, CONFIRMATION_DELAY_NANOS);
+        }
     }
 
     /** Frees the slot, or drops a temporary one. The future never fails: a lease also ends by itself. */
@@ -58,9 +69,21 @@ public final class SlotLease {
     }
 
     private synchronized void renewLease() {
-        if (release == null && !site.lease.isRevoked()) {
-            site.submitter.send(createMessage(SlotTable.Action.RENEW));
+        if (trySendRenewal()) {
             scheduleRenewal();
         }
+    }
+
+    private synchronized void sendConfirmation() {
+        isConfirmationScheduled = false;
+        trySendRenewal();
+    }
+
+    private boolean trySendRenewal() {
+        if (release != null || site.lease.isRevoked()) {
+            return false;
+        }
+        site.submitter.send(createMessage(SlotTable.Action.RENEW));
+        return true;
     }
 }

@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ordo.session.ClientSessionFactory;
 import dev.ordo.session.OutcomeListener;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.Snapshot;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,42 @@ class SlotFailoverTest {
         SqlException error =
                 TestClient.catchError(() -> factory.checkReplicationAvailable(Map.of("replication", "database")));
         assertThat(error.code()).isEqualTo("57P03");
+    }
+
+    @Test
+    void confirmationIsStoredWithinARoundTrip() {
+        long position = confirmNewTransaction();
+        cluster.settle();
+        assertThat(readConfirmedPosition()).isEqualTo(position);
+    }
+
+    @Test
+    void confirmationSurvivesAnImmediateFailureOfItsSite() {
+        long position = confirmNewTransaction();
+        site.setCutOff(true);
+        cluster.settle();
+        site.endEpoch();
+        site.restartAt(site.store.getPublishedSeqno());
+        ExpectedFailure.assertStillFails(
+                "confirmedPosition",
+                () -> assertThat(readConfirmedPosition())
+                        .as("confirmedPosition")
+                        .isEqualTo(position));
+    }
+
+    private long confirmNewTransaction() {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        SlotLease lease = new SlotLease(site.engine.openConnection(client).site, "slot", false);
+        cluster.apply(lease.createMessage(SlotTable.Action.CREATE));
+        client.run("CREATE TABLE notes AS SELECT 1 AS id");
+        long position = StreamLog.readEndPosition(site.store.getWriter());
+        lease.confirmPosition(position);
+        return position;
+    }
+
+    private long readConfirmedPosition() {
+        return SlotTable.read(site.store.getWriter()).getSlot("slot").confirmedPosition();
     }
 
     @Test

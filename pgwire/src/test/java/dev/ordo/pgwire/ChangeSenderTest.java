@@ -3,6 +3,7 @@ package dev.ordo.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.transaction.MemoryReservation;
 import java.io.IOException;
@@ -127,6 +128,34 @@ class ChangeSenderTest extends ServerFixture {
         startStream("sales");
         assertThat(readTransaction()).containsExactly("D 5 duplicate");
         assertThat(readTransaction()).containsExactly("D 0");
+    }
+
+    @Test
+    void rewriteOfAReferencedTableBesideAnInsertionIsSentWithoutATruncation() throws IOException {
+        createReferencingRow();
+        runTransactions("ALTER TABLE seats ALTER sold TYPE numeric(8, 2); INSERT INTO seats VALUES (2, 0)");
+        ExpectedFailure.assertStillFails(
+                "T tableCount=1", () -> assertThat(readTransaction()).containsExactly("U 1 0.00", "I 2 0.00"));
+    }
+
+    @Test
+    void truncationNamesAnEmptiedTableThatIsAlsoPublishedWithoutTruncate() throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "CREATE PUBLICATION history FOR TABLE bookings WITH (publish = 'delete')",
+                "DELETE FROM bookings; TRUNCATE seats, bookings");
+        ExpectedFailure.assertStillFails(
+                "T tableCount=1", () -> assertThat(readTransaction()).contains("T tableCount=2"));
+    }
+
+    @Test
+    void omitsAGeneratedKeyColumnThatOtherColumnsDetermine() throws IOException {
+        runTransactions(
+                "CREATE TABLE scans (gate int, hall int GENERATED ALWAYS AS (gate / 10) STORED PRIMARY KEY)",
+                "INSERT INTO scans VALUES (42)");
+        startStream("sales");
+        ExpectedFailure.assertStillFails(
+                "I 42 4", () -> assertThat(readTransaction()).containsExactly("I 42"));
     }
 
     private void createReferencingRow() throws IOException {

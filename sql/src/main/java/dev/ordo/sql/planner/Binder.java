@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.ReplayDeniedException;
@@ -282,6 +283,15 @@ final class Binder {
         if (value > limit) {
             throw new SqlException(
                     SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex: it exceeds " + limitName + "=" + limit);
+        }
+    }
+
+    /** As in PostgreSQL, a stored definition needs USAGE on a routine's schema only when it is created. */
+    void checkExecutePrivilege(Routine routine) {
+        if (definitionNesting == 0
+                || !access.hasPrivilege(routine, Privilege.EXECUTE)
+                || (!access.hasSchemaUsage(routine) && usesOldBehavior("a stored call in a schema without USAGE"))) {
+            access.checkPrivilege(routine, Privilege.EXECUTE);
         }
     }
 

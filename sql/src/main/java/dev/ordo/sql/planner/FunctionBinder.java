@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.PostgresNames;
 import dev.ordo.sql.error.SqlException;
@@ -253,7 +252,7 @@ final class FunctionBinder {
         if (routine.isTriggerFunction()) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "trigger functions can only be called as triggers");
         }
-        binder.access.checkPrivilege(routine, Privilege.EXECUTE);
+        binder.checkExecutePrivilege(routine);
         binder.addDependency(routine.oid(), 0);
         binder.callsRoutine = true;
         binder.stableCallCount += RoutineBody.readsSnapshot(function) ? 1 : 0;

@@ -1,0 +1,18 @@
+# Confirmed transactions are sent again after a failure
+
+Status: open
+
+Found by: the fault runs at full size.
+
+Symptom: a consumer that resumes at the slot's position gets the transactions again that it confirmed just before its site failed.
+
+Cause: a confirmation is durable only once it is ordered, and the protocol does not acknowledge it. A site that dies before reading it
+cannot be told from a consumer that never sent it, so skipping those transactions would lose data. PostgreSQL has the same window.
+
+Fix: none is complete. A confirmation is now submitted within 20 ms, instead of with the next renewal up to 1 s later. A consumer that
+passes its own position gets each transaction once.
+
+Cost: up to 50 small messages a second for each slot.
+
+Test: `SlotFailoverTest.confirmationIsStoredWithinARoundTrip`, and `confirmationSurvivesAnImmediateFailureOfItsSite`, which is expected to
+fail.
