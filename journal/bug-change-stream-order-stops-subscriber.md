@@ -8,7 +8,10 @@ Symptom: the subscriber repeated 23505.
 
 Cause: a transaction with DDL, TRUNCATE or `setval` was sent as net writes in key order.
 
-Fix: the writes to published tables that keep their storage follow the net writes in their original order. Like any stored row, they decode
-under the final schema.
+Fix: the writes to the published tables that it does not alter keep their original order. An altered table is still sent as net changes in
+key order.
 
-Test: `ChangeSenderTest.transactionWithDdlKeepsTheOrderOfItsStatements`.
+Rejected: keeping the order for altered tables too. A row written before a column's backfill then arrived with NULL in it, which stopped a
+subscriber that had the final constraints.
+
+Test: `ChangeSenderTest.transactionWithDdlKeepsTheOrderOfItsStatements` and `alteredTableIsSentWithoutItsIntermediateRows`.

@@ -1,5 +1,7 @@
 package dev.ordo.session;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.session.replication.RelationEncoder;
 import dev.ordo.session.replication.ReplicationCommand;
@@ -24,6 +26,7 @@ import dev.ordo.transaction.MemoryReservation;
 import dev.ordo.transaction.ReplicationSlots;
 import dev.ordo.transaction.SlotLease;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -279,8 +282,7 @@ public final class ChangeSender {
                     }
                 }
                 case StreamRecord.Truncation(List<Integer> tableOids) -> {
-                    List<Integer> publishedOids = tableOids.stream()
-                            .filter(oid -> !untruncatedRewritesByOid.containsKey(oid))
+                    List<Integer> publishedOids = selectTruncatedTables(tableOids, part, snapshot).stream()
                             .filter(oid -> prepareTable(oid, Publication.Operation.TRUNCATE, part, snapshot) != null)
                             .toList();
                     if (!publishedOids.isEmpty()) {
@@ -309,6 +311,27 @@ public final class ChangeSender {
             redefinedTableOids.clear();
             sentPosition = readPosition;
         }
+    }
+
+    /** Returns tableOids without the untruncated rewrites, and without the empty tables that only those have added. */
+    private List<Integer> selectTruncatedTables(List<Integer> tableOids, StreamLog.Part part, Snapshot snapshot) {
+        if (untruncatedRewritesByOid.isEmpty()) {
+            return tableOids;
+        }
+        int replacedCount = untruncatedRewritesByOid.values().iterator().next().replacedTableCount();
+        Multimap<Integer, Integer> emptyOidsByReferencedOid = ArrayListMultimap.create();
+        for (int oid : tableOids.subList(replacedCount, tableOids.size())) {
+            StreamLog.readTable(snapshot, oid, part.transactionStart())
+                    .table()
+                    .foreignKeys()
+                    .forEach(key -> emptyOidsByReferencedOid.put(key.referencedTableOid(), oid));
+        }
+        List<Integer> selectedOids = new ArrayList<>(tableOids.subList(0, replacedCount));
+        selectedOids.removeAll(untruncatedRewritesByOid.keySet());
+        for (int index = 0; index < selectedOids.size(); index++) {
+            selectedOids.addAll(emptyOidsByReferencedOid.removeAll(selectedOids.get(index)));
+        }
+        return selectedOids.stream().distinct().toList();
     }
 
     private void sendChange(

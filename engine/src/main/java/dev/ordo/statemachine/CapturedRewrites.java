@@ -33,10 +33,10 @@ public final class CapturedRewrites {
     }
 
     /** Returns the records of the marked tables, and forgets those. */
-    List<StreamRecord> takeRecords(boolean isTruncatable) {
+    List<StreamRecord> takeRecords(boolean isTruncatable, int replacedTableCount) {
         List<StreamRecord> records = new ArrayList<>();
-        keepsKeysByTableOid.forEach(
-                (oid, keepsKeys) -> records.add(new StreamRecord.Rewrite(oid, keepsKeys, isTruncatable)));
+        keepsKeysByTableOid.forEach((oid, keepsKeys) ->
+                records.add(new StreamRecord.Rewrite(oid, keepsKeys, isTruncatable, replacedTableCount)));
         keepsKeysByTableOid.clear();
         return records;
     }

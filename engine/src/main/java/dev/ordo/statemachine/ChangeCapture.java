@@ -228,7 +228,7 @@ final class ChangeCapture {
         replacedTableOids = current.findReplacedTables(previous);
         if (!replacedTableOids.isEmpty()) {
             List<Integer> truncatedOids = current.addEmptyReferencingTables(replacedTableOids, writer);
-            rewrites.takeRecords(current.containsReferencingTables(truncatedOids))
+            rewrites.takeRecords(current.containsReferencingTables(truncatedOids), replacedTableOids.size())
                     .forEach(this::appendRecord);
             appendRecord(new StreamRecord.Truncation(truncatedOids));
         }

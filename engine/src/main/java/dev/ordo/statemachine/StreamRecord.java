@@ -39,8 +39,10 @@ public sealed interface StreamRecord {
      *
      * @param keepsKeys whether the rows have the same primary keys as before
      * @param isTruncatable whether that truncation names all tables that refer to its tables, as a subscriber demands
+     * @param replacedTableCount how many of its tables, from the first, are replaced. The others are empty ones that refer to those
      */
-    record Rewrite(int tableOid, boolean keepsKeys, boolean isTruncatable) implements StreamRecord {}
+    record Rewrite(int tableOid, boolean keepsKeys, boolean isTruncatable, int replacedTableCount)
+            implements StreamRecord {}
 
     default void encode(ByteWriter out) {
         switch (this) {
@@ -62,7 +64,8 @@ public sealed interface StreamRecord {
                 out.writeByte(REWRITE)
                         .writeVarInt(rewrite.tableOid)
                         .writeBoolean(rewrite.keepsKeys)
-                        .writeBoolean(rewrite.isTruncatable);
+                        .writeBoolean(rewrite.isTruncatable)
+                        .writeVarInt(rewrite.replacedTableCount);
             case Redefinition redefinition -> out.writeByte(REDEFINITION).writeVarInt(redefinition.tableOid);
         }
     }
@@ -76,7 +79,7 @@ public sealed interface StreamRecord {
             case TRUNCATION ->
                 new Truncation(
                         Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
-            case REWRITE -> new Rewrite(in.readVarInt(), in.readBoolean(), in.readBoolean());
+            case REWRITE -> new Rewrite(in.readVarInt(), in.readBoolean(), in.readBoolean(), in.readVarInt());
             case REDEFINITION -> new Redefinition(in.readVarInt());
             default -> throw new IllegalStateException("unknown stream record: kind=" + kind);
         };

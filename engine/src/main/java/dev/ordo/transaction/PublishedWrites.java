@@ -1,17 +1,19 @@
 package dev.ordo.transaction;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.RewriteMarker;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedRewrites;
@@ -19,14 +21,21 @@ import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
-import java.nio.ByteBuffer;
+import java.math.BigDecimal;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Prepares the writes of a transaction with DDL, TRUNCATE or setval for the change stream. */
 final class PublishedWrites {
+    /** Values of these kinds name the same row at a subscriber if they have the same text. */
+    private static final Set<TypeKind> INTERCHANGEABLE_KINDS =
+            Set.of(TypeKind.INTEGER, TypeKind.NUMERIC, TypeKind.TEXT, TypeKind.UUID);
+
     private final RecordingTransaction transaction;
     private final int clusterVersion;
     private final Catalog oldCatalog;
@@ -39,14 +48,17 @@ final class PublishedWrites {
         this.newCatalog = site.catalogStore.load(transaction);
     }
 
-    /** Marks the rewritten tables, and names the others as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
+    /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     void prepareWrites() {
         transaction.orderedStorageIds = new HashSet<>();
         for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
             Table table = published.table();
             if (oldCatalog.findObject(table.oid()) instanceof Table oldTable) {
                 if (!CapturedTables.isReplaced(oldTable, table)) {
-                    transaction.orderedStorageIds.add(table.storageId());
+                    // The intermediate rows of an altered table need not satisfy its final definition.
+                    if (oldTable.equals(table)) {
+                        transaction.orderedStorageIds.add(table.storageId());
+                    }
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);
                 } else if (!wasEmpty(oldTable)) {
@@ -92,7 +104,8 @@ final class PublishedWrites {
         if (wasEmpty(oldTable)) {
             return;
         }
-        boolean keepsKeys = hasSameKeys(oldTable, table);
+        // Updates have no old rows here, which a subscriber without a key would need in order to find the changed ones.
+        boolean keepsKeys = !(hasChangedRows && table.findIdentityIndex() == null) && hasSameKeys(oldTable, table);
         if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION && (keepsKeys || !hasChangedRows)) {
             transaction.delete(CapturedRewrites.createMarkerKey(table.oid(), keepsKeys));
         } else {
@@ -108,33 +121,43 @@ final class PublishedWrites {
 
     /** Returns whether both versions of a table have the same primary key, and rows with the same values of it. */
     private boolean hasSameKeys(Table oldTable, Table table) {
-        if (table.findClusteredIndex() == null || !describeKey(oldTable).equals(describeKey(table))) {
+        Index oldKey = oldTable.findPrimaryKey();
+        Index key = table.findPrimaryKey();
+        if (oldKey == null || key == null || !oldKey.getColumnIds().equals(key.getColumnIds())) {
             return false;
+        }
+        for (int columnId : key.getColumnIds()) {
+            TypeKind oldKind = oldTable.getColumn(columnId).type().kind();
+            TypeKind kind = table.getColumn(columnId).type().kind();
+            if (oldKind != kind && !INTERCHANGEABLE_KINDS.containsAll(List.of(oldKind, kind))) {
+                return false;
+            }
         }
         try (KeyValueCursor oldRows = scanCommittedRows(oldTable);
                 KeyValueCursor newRows = scanRows(transaction, table)) {
-            while (oldRows.next()) {
-                if (!newRows.next() || !removePrefix(oldRows.getKey()).equals(removePrefix(newRows.getKey()))) {
-                    return false;
-                }
-            }
-            return !newRows.next();
+            return hashKeys(oldTable, key.getColumnIds(), oldRows) == hashKeys(table, key.getColumnIds(), newRows);
         }
     }
 
-    private static List<String> describeKey(Table table) {
-        Index index = table.findClusteredIndex();
-        return index == null
-                ? List.of()
-                : index.keys().stream()
-                        .map(key -> key.columnId() + " " + key.type().kind())
-                        .toList();
-    }
-
-    private static ByteBuffer removePrefix(byte[] key) {
-        ByteReader in = new ByteReader(key);
-        TableLayout.readStorageId(in);
-        return ByteBuffer.wrap(in.readBytes(in.remaining()));
+    /** Returns a hash of the columns with columnIds in rows, which does not depend on the order of the rows. */
+    private static long hashKeys(Table table, List<Integer> columnIds, KeyValueCursor rows) {
+        TableLayout layout = new TableLayout(table);
+        long sum = 0;
+        while (rows.next()) {
+            @Nullable Object[] row = layout.decodeRow(rows.getKey(), rows.getValue());
+            Hasher hasher = Hashing.murmur3_128().newHasher();
+            for (int columnId : columnIds) {
+                Object value = row[table.getColumnIndex(columnId)];
+                String text = switch (value) {
+                    case BigDecimal number -> number.stripTrailingZeros().toPlainString();
+                    case byte[] bytes -> HexFormat.of().formatHex(bytes);
+                    case null, default -> String.valueOf(value);
+                };
+                hasher.putUnencodedChars(text).putInt(text.length());
+            }
+            sum += hasher.hash().asLong();
+        }
+        return sum;
     }
 
     private KeyValueCursor scanCommittedRows(Table table) {

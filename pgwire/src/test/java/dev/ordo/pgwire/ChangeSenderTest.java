@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a consumer of the change stream receives. */
 @Timeout(120)
@@ -103,18 +105,53 @@ class ChangeSenderTest extends ServerFixture {
     void transactionWithDdlKeepsTheOrderOfItsStatements() throws IOException {
         runTransactions("""
                 INSERT INTO seats VALUES (2, 1); UPDATE seats SET sold = 2 WHERE id = 2; CREATE SEQUENCE tickets;
-                SELECT setval('tickets', 9); ALTER TABLE seats ADD class int DEFAULT 8; UPDATE seats SET sold = 1 WHERE id = 1""");
+                SELECT setval('tickets', 9); UPDATE seats SET sold = 1 WHERE id = 1""", """
+                BEGIN; SAVEPOINT s; ALTER TABLE seats ADD class int; ROLLBACK TO s;
+                INSERT INTO seats VALUES (3, 0); DELETE FROM seats WHERE id = 3; COMMIT""");
         startStream("sales");
-        assertThat(readTransaction()).containsExactly("I 2 1 8", "U 2 2 8", "U 1 1 8");
+        assertThat(readTransaction()).containsExactly("I 2 1", "U 2 2", "U 1 1");
+        assertThat(readTransaction()).containsExactly("I 3 0", "D 3");
     }
 
     @Test
-    void omitsAGeneratedColumnThatTheRestOfTheKeyDetermines() throws IOException {
-        runTransactions("""
-                CREATE TABLE scans (id int, gate int, bucket int GENERATED ALWAYS AS (id % 16) STORED,
-                    hall int GENERATED ALWAYS AS (gate / 10) STORED, PRIMARY KEY (bucket, hall, id))""", "INSERT INTO scans VALUES (17, 42)");
+    void alteredTableIsSentWithoutItsIntermediateRows() throws IOException {
+        runTransactions("UPDATE seats SET sold = 1; ALTER TABLE seats ADD class int; UPDATE seats SET class = 2");
         startStream("sales");
-        assertThat(readTransaction()).containsExactly("I 17 42 4");
+        assertThat(readTransaction()).containsExactly("U 1 1 2");
+    }
+
+    @Test
+    void sendsAGeneratedColumnOfThePrimaryKey() throws IOException {
+        runTransactions(
+                "CREATE TABLE scans (id int, bucket int GENERATED ALWAYS AS (id % 16) STORED, PRIMARY KEY (bucket, id))",
+                "INSERT INTO scans VALUES (17); DELETE FROM scans");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 17 1", "D 17 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PRIMARY KEY (id)", "PRIMARY KEY USING INDEX fare_ids"})
+    void rewriteThatKeepsTheValuesOfAnyPrimaryKeyIsSentAsUpdates(String primaryKey) throws IOException {
+        runTransactions(
+                "ALTER PUBLICATION sales SET (publish = 'update')",
+                "CREATE TABLE fares (id int, price int); CREATE UNIQUE INDEX fare_ids ON fares (id)",
+                "ALTER TABLE fares ADD " + primaryKey,
+                "INSERT INTO fares VALUES (10, 4)",
+                "ALTER TABLE fares ALTER id TYPE numeric(9), ALTER price TYPE bigint USING price * 100",
+                "UPDATE seats SET sold = 1");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("U 10 400");
+    }
+
+    @Test
+    void rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable() throws IOException {
+        runTransactions(
+                "CREATE TABLE holds (id int PRIMARY KEY REFERENCES seats); CREATE TABLE notes (hold_id int REFERENCES holds)",
+                "INSERT INTO notes VALUES (NULL)",
+                "ALTER TABLE seats ALTER sold TYPE numeric(8, 2)");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I");
+        assertThat(readTransaction()).containsExactly("U 1 0.00");
     }
 
     @Test

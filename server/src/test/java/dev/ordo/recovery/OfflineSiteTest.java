@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.ordo.server.TestSites;
 import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
@@ -93,6 +94,17 @@ class OfflineSiteTest {
             assertThat(position).isGreaterThanOrEqualTo(usedPosition + (1 << 20));
             usedPosition = position;
         }
+    }
+
+    @Test
+    void joiningSiteMayHaveTheNameOfAnOutdatedMember() throws IOException {
+        SiteAddress address = new SiteAddress(2, configuration.getLocalSite().name(), "127.0.0.2", 5432, 5433, 5434);
+        SiteConfiguration joining = ClusterInitializer.initializeJoiningSite(
+                new ClusterInitializer.Site(address, directory.resolve("site-2")),
+                configuration,
+                directory.resolve("authority"),
+                Map.of());
+        assertThat(joining.getSites()).containsExactly(address);
     }
 
     @Test

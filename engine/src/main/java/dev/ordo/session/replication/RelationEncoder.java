@@ -1,7 +1,5 @@
 package dev.ordo.session.replication;
 
-import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
@@ -46,7 +44,7 @@ public final class RelationEncoder {
     /** By column index. */
     private final boolean[] identityFlags;
 
-    /** As in PostgreSQL, generated columns are left to the subscriber, unless the rest of the primary key does not determine them. */
+    /** As in PostgreSQL, generated columns are left to the subscriber, unless they are in the primary key. */
     private final int[] sentColumnIndexes;
 
     public RelationEncoder(
@@ -79,18 +77,9 @@ public final class RelationEncoder {
                     hasFullIdentity || keyIds.contains(columns.get(index).id());
         }
         this.sentColumnIndexes = IntStream.range(0, columns.size())
-                .filter(index ->
-                        columns.get(index).generation() == null || isIndependentKey(columns.get(index), keyIds))
+                .filter(index -> columns.get(index).generation() == null
+                        || keyIds.contains(columns.get(index).id()))
                 .toArray();
-    }
-
-    /** Returns whether the generated column is one of keyIds, and is computed from a column that is not. */
-    private boolean isIndependentKey(Column column, List<Integer> keyIds) {
-        return keyIds.contains(column.id())
-                && SyntaxTrees.findAll(Objects.requireNonNull(column.generation()), Expression.ColumnReference.class)
-                        .stream()
-                        .anyMatch(input ->
-                                !keyIds.contains(table.getColumn(input.name()).id()));
     }
 
     public int countEnumLabels() {

@@ -114,7 +114,9 @@ public final class ClusterInitializer {
         if (member.getLocalSite().isReplica()) {
             addresses.add(member.getLocalSite());
         }
-        addresses.removeIf(address -> address.id() == site.address().id());
+        // The cluster has accepted the name, so a line of member with that name is outdated.
+        addresses.removeIf(address -> address.id() == site.address().id()
+                || address.name().equals(site.address().name()));
         addresses.add(site.address());
         return writeSite(
                 site,
