@@ -197,3 +197,5 @@ select interval '1-2 3 4:05'
 select interval '1-2'
 select interval '1/2'
 select interval '1 2'
+-- A merged column has the value of the side that needs no cast.
+select * from (select 1 as n) a join (select 1.00 as n) b using (n)

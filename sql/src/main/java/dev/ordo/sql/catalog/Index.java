@@ -1,12 +1,15 @@
 package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predicate the condition of a partial index
  * @param deferral null unless it is a deferrable constraint, whose entries are stored like those of a non-unique index
+ * @param hasZoneHistory whether the index is known to have been built with the historical offsets of MSK
  */
 public record Index(
         int oid,
@@ -23,7 +27,8 @@ public record Index(
         List<Key> keys,
         @Nullable SourceExpression predicate,
         State state,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deferrability deferral)
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Deferrability deferral,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasZoneHistory)
         implements TableMember {
 
     /** What created the index. */
@@ -86,6 +91,21 @@ public record Index(
         return state == State.READABLE;
     }
 
+    /** Returns whether the entries may be those of release 0.1.0, in which the time zone MSK was always UTC+3. */
+    public boolean mayBeOutdated() {
+        return !hasZoneHistory
+                && getExpressions().stream()
+                        .anyMatch(expression ->
+                                Ascii.toLowerCase(expression.text()).contains("'msk'")
+                                        && SyntaxTrees.findAll(expression, Expression.FunctionCall.class).stream()
+                                                .anyMatch(call -> Set.of("timezone", "date_trunc", "make_timestamptz")
+                                                        .contains(call.name().name())));
+    }
+
+    public Index withZoneHistory() {
+        return new Index(oid, name, storageId, kind, keys, predicate, state, deferral, true);
+    }
+
     /** Returns the expressions of the keys, then the predicate. */
     public List<SourceExpression> getExpressions() {
         List<SourceExpression> expressions = new ArrayList<>();
@@ -107,23 +127,23 @@ public record Index(
 
     @Override
     public Index withName(String newName) {
-        return new Index(oid, newName, storageId, kind, keys, predicate, state, deferral);
+        return new Index(oid, newName, storageId, kind, keys, predicate, state, deferral, hasZoneHistory);
     }
 
     public Index withKind(Kind newKind) {
-        return new Index(oid, name, storageId, newKind, keys, predicate, state, deferral);
+        return new Index(oid, name, storageId, newKind, keys, predicate, state, deferral, hasZoneHistory);
     }
 
     public Index withStorage(int newStorageId) {
-        return new Index(oid, name, newStorageId, kind, keys, predicate, state, deferral);
+        return new Index(oid, name, newStorageId, kind, keys, predicate, state, deferral, hasZoneHistory);
     }
 
     public Index withDefinition(List<Key> newKeys, @Nullable SourceExpression newPredicate) {
-        return new Index(oid, name, storageId, kind, newKeys, newPredicate, state, deferral);
+        return new Index(oid, name, storageId, kind, newKeys, newPredicate, state, deferral, hasZoneHistory);
     }
 
     public Index withState(State newState) {
-        return new Index(oid, name, storageId, kind, keys, predicate, newState, deferral);
+        return new Index(oid, name, storageId, kind, keys, predicate, newState, deferral, hasZoneHistory);
     }
 
     public Index withDeferrability(Deferrability deferrability) {
@@ -135,6 +155,7 @@ public record Index(
                 keys,
                 predicate,
                 state,
-                deferrability == Deferrability.NOT_DEFERRABLE ? null : deferrability);
+                deferrability == Deferrability.NOT_DEFERRABLE ? null : deferrability,
+                hasZoneHistory);
     }
 }

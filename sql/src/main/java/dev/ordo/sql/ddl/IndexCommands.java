@@ -12,6 +12,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,7 @@ final class IndexCommands {
             throw new SqlException(
                     SqlState.TOO_MANY_COLUMNS, "cannot use more than " + MAX_KEY_COUNT + " columns in an index");
         }
-        return new Index(
+        Index index = new Index(
                 context.editor.allocateOid(),
                 name,
                 context.editor.allocateStorageId(),
@@ -75,7 +76,12 @@ final class IndexCommands {
                 keys,
                 predicate,
                 Index.State.WRITE_ONLY,
-                null);
+                null,
+                false);
+        // Earlier releases cannot decode the property.
+        return index.mayBeOutdated() && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+                ? index.withZoneHistory()
+                : index;
     }
 
     private Index.Key createKey(Table table, DdlStatement.IndexElement element) {

@@ -114,7 +114,10 @@ final class AccessPlanner {
         Plan best = bestPath.createPlan(needsKey);
         Map<IndexPath, Plan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
         for (Index index : table.indexes()) {
-            if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
+            if (index.isReadable()
+                    && !table.isClustered(index)
+                    && !best.isSingleRow()
+                    && (!index.mayBeOutdated() || binder.usesOldBehavior("an index on the time zone MSK"))) {
                 IndexPath path = new IndexPath(binder, source, index, request);
                 if (path.isUsable()) {
                     Plan plan = path.createPlan(needsKey);

@@ -93,6 +93,9 @@ final class Binder {
     @Nullable
     Query lockingCursorQuery;
 
+    /** Whether the statement is the query of a new or stored view. */
+    boolean isViewQuery;
+
     int tableScanCount;
     boolean isImmutable = true;
     /** Whether the statement contains INSERT, UPDATE or DELETE. */

@@ -201,12 +201,26 @@ final class ExpressionBinder {
         if (tableName != null && relation == null) {
             throw createMissingRelation(tableName, reference.position());
         }
+        if (relation != null && isFormerFunctionColumn(relation, reference.name())) {
+            return binder.readColumn(relation.columns().getFirst());
+        }
         if (Column.SYSTEM_NAMES.contains(reference.name()) && !scope.variables.isEmpty()) {
             throw SqlException.unsupported("the system column " + reference.name());
         }
         String name = tableName == null ? '"' + reference.name() + '"' : tableName + "." + reference.name();
         throw Binder.createError(SqlState.UNDEFINED_COLUMN, "column %s does not exist", name)
                 .withPosition(reference.position().toErrorPosition());
+    }
+
+    /** In the views of release 0.1.0, the column of a function with one OUT parameter has the name of its item of FROM. */
+    private boolean isFormerFunctionColumn(Scope.RangeVariable relation, String name) {
+        boolean hasOrdinality = relation.table() == null
+                && relation.columns().size() == 2
+                && relation.columns().getLast().name().equals("ordinality");
+        return name.equals(relation.name())
+                && (relation.isScalar() || hasOrdinality)
+                && (binder.isViewQuery || !binder.isInStatementText())
+                && !binder.usesOldBehavior("the former name of a function's column");
     }
 
     private static SqlException createMissingRelation(String name, SourcePosition position) {

@@ -424,17 +424,21 @@ final class FromBinder {
             SqlType commonType = Coercions.findCommonType(values, "JOIN/USING");
             conditions.add(binder.coercions.createOperator("=", values.get(0), values.get(1)));
             List<Scalar> coerced = binder.coercions.coerceAll(values, commonType);
+            // A cast to numeric would lose the scale that the other side has.
+            boolean usesRight = type == JoinType.RIGHT
+                    || (type == JoinType.INNER
+                            && commonType.kind() == TypeKind.NUMERIC
+                            && values.getFirst().getType().kind() != TypeKind.NUMERIC
+                            && !binder.usesOldBehavior("USING on an integer and a numeric"));
             mergedColumns.add(
                     type == JoinType.FULL
                             ? new NamedValue(name, Construct.createCoalesce(commonType, coerced))
-                            : type == JoinType.RIGHT
-                                    ? rightColumn.withValue(coerced.get(1))
-                                    : leftColumn.withValue(coerced.get(0)));
+                            : usesRight ? rightColumn.withValue(coerced.get(1)) : leftColumn.withValue(coerced.get(0)));
             binder.mergedColumnSources.put(
                     mergedColumns.getLast(),
                     type == JoinType.FULL
                             ? List.of(leftColumn, rightColumn)
-                            : List.of(type == JoinType.RIGHT ? rightColumn : leftColumn));
+                            : List.of(usesRight ? rightColumn : leftColumn));
         }
         columns.removeIf(column -> usingNames.contains(column.name()));
         Source source = switch (type) {

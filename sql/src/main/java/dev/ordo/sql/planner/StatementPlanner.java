@@ -182,6 +182,7 @@ public final class StatementPlanner {
 
     /** Binds the query of a view. */
     public DdlSupport.QueryDescription describeQuery(Query query) {
+        binder.isViewQuery = true;
         BoundQuery bound = binder.queries.bindQuery(query, Scope.EMPTY).resolveUnknowns(binder);
         return new DdlSupport.QueryDescription(
                 bound.columns().stream().map(NamedValue::toResultColumn).toList(),
@@ -193,6 +194,7 @@ public final class StatementPlanner {
 
     /** Returns what the names in query denote, whatever the privileges are. */
     public ResolvedNames resolveNames(Query query) {
+        binder.isViewQuery = true;
         NameRecorder recorder = binder.startRecordingNames();
         return recorder.createResult(binder.queries
                 .bindQuery(query, Scope.EMPTY)

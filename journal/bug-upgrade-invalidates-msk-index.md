@@ -1,0 +1,18 @@
+# An index of 0.1.0 on AT TIME ZONE 'MSK' missed rows
+
+Status: fixed
+
+Found by the independent test of operations at 13a8d40.
+
+Symptom: a query found no row with a time from 2011 to 2014.
+
+Cause: 0.1.0 computed the entries with UTC+3, and MSK was UTC+4 in those years.
+
+Fix: the catalog does not tell which release built an index, so queries use such an index only if it was created at cluster
+version 4 (`Index.hasZoneHistory`).
+
+Cost: queries ignore such an index of 0.2.0 too, until it is created again. Two cases still need that step to be correct: a
+unique index of 0.1.0 can accept a duplicate in those years, and an index that takes the zone from a column is not
+recognized.
+
+Test: `EarlierDefinitionsTest`.
