@@ -126,7 +126,7 @@ public final class ClientSession implements AutoCloseable {
                 if (pending != null) {
                     return pending;
                 }
-                statement = preparer.prepare(statements.getFirst(), preparer.resolveTypes(parameterOids), mode);
+                statement = preparer.prepare(statements.getFirst(), preparer.resolveTypes(parameterOids, mode), mode);
             }
             objects.addStatement(statementName, statement);
             isUnnamedStatementUnused |= statementName.isEmpty();
@@ -150,7 +150,7 @@ public final class ClientSession implements AutoCloseable {
                 if (pending != null) {
                     return pending;
                 }
-                block.getTransaction().refreshCatalog(mode);
+                block.refreshCatalog(mode);
             }
             @Nullable
             Object[] values = decodeParameters(statement.parameterTypes(), parameterFormats, parameters, mode);

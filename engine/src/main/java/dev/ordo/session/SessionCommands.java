@@ -245,7 +245,8 @@ final class SessionCommands {
     private String prepare(Prepare prepare, ReadMode mode) {
         List<String> searchPath = Catalog.expandSearchPath(context.getSearchPath(), context.getRoleName());
         List<@Nullable SqlType> types = new ArrayList<>();
-        prepare.parameterTypes().forEach(name -> types.add(block.getCatalog().getType(name, searchPath)));
+        prepare.parameterTypes()
+                .forEach(name -> types.add(block.refreshCatalog(mode).getType(name, searchPath)));
         objects.addStatement(prepare.name(), preparer.prepare(ScriptStatement.of(prepare.statement()), types, mode));
         return "PREPARE";
     }

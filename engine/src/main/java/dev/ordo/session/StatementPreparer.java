@@ -42,11 +42,11 @@ final class StatementPreparer {
     }
 
     /** Returns the type of each OID, or null where it is to be inferred. */
-    List<@Nullable SqlType> resolveTypes(int[] oids) {
+    List<@Nullable SqlType> resolveTypes(int[] oids, ReadMode mode) {
         List<@Nullable SqlType> types = new ArrayList<>(oids.length);
         for (int oid : oids) {
             SqlType type = oid == 0 ? Types.UNKNOWN : Types.findByOid(oid);
-            type = type != null ? type : block.getCatalog().findType(oid);
+            type = type != null ? type : block.refreshCatalog(mode).findType(oid);
             if (type == null) {
                 throw SqlException.unsupported("the parameter type with OID " + Integer.toUnsignedString(oid));
             }

@@ -120,6 +120,14 @@ final class TransactionBlock {
         return catalog != null ? catalog : context.engine.getCatalog();
     }
 
+    /** As {@link #getCatalog}, after {@link Transaction#refreshCatalog}. */
+    Catalog refreshCatalog(ReadMode mode) {
+        if (transaction != null) {
+            transaction.refreshCatalog(mode);
+        }
+        return getCatalog();
+    }
+
     /** Returns whether a statement that starts now, and is the last of its request, is a transaction of its own. */
     boolean canCommitInParts() {
         return state == State.IMPLICIT

@@ -385,6 +385,8 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
         }
         if (System.nanoTime() - idleDeadlineNanos < 0) {
             scheduleIdleTimer();
+        } else if (OutputProgress.tryWritePendingOutput(channel)) {
+            startIdleTimeout();
         } else {
             endSession(session.createIdleTimeoutError());
         }

@@ -3,6 +3,7 @@ package dev.ordo.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,16 @@ class ParallelRestoreTest extends ServerFixture {
 
         assertThat(client.query("COMMIT")).startsWith("C:COMMIT");
         assertThat(client.queryRows("TABLE a")).containsExactly("1", "2");
+    }
+
+    @Test
+    void secondIndexBuildOfATableWaitsForTheFirst() throws IOException {
+        otherClient.queryRows("SCHEMA CHANGE START ONLINE CREATE INDEX ON seats (sold)");
+
+        ExpectedFailure.assertStillFails(
+                "55006",
+                () -> assertThat(client.query("ALTER TABLE seats ADD UNIQUE (sold)"))
+                        .doesNotContain("E:55006"));
     }
 
     @Test

@@ -226,7 +226,11 @@ final class FunctionBinder {
         List<Scalar> arguments = new ArrayList<>();
         List<String> argumentNames = new ArrayList<>();
         for (Expression argument : routines.isEmpty() ? orderBuiltinArguments() : call.arguments()) {
-            if (argument instanceof Expression.NamedArgument named && !routines.isEmpty()) {
+            if (isOutputPlaceholder(argument)) {
+                if (isProcedure) {
+                    arguments.add(new Scalar.Constant(Types.UNKNOWN, null));
+                }
+            } else if (argument instanceof Expression.NamedArgument named && !routines.isEmpty()) {
                 argumentNames.add(named.name());
                 arguments.add(expressions.bind(named.value()));
             } else if (!argumentNames.isEmpty()) {
@@ -258,6 +262,15 @@ final class FunctionBinder {
         binder.stableCallCount += RoutineBody.readsSnapshot(function) ? 1 : 0;
         binder.callsVolatileRoutine |= routine.volatility() == Routine.Volatility.VOLATILE;
         return new Invocation(function, completeArguments(routine, coerced, argumentNames));
+    }
+
+    /** pgjdbc passes each OUT parameter of a CallableStatement as a parameter of type void. */
+    private boolean isOutputPlaceholder(Expression argument) {
+        return argument instanceof Expression.Parameter parameter
+                && parameter.number() <= binder.parameterTypes.size()
+                && binder.variables == null
+                && binder.parameterTypes.get(parameter.number() - 1).isSameAs(Types.VOID)
+                && !binder.usesOldBehavior("a parameter of type void");
     }
 
     /** Resolves a function that returns records, whose fields a column definition list gives as shape. */
