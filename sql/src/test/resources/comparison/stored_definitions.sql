@@ -216,3 +216,17 @@ alter table pairs drop a
 alter table pairs rename b to d
 select * from second_values
 select * from qualified
+-- A RETURN or BEGIN ATOMIC body keeps its meaning too.
+create table logs (id int, line varchar(9))
+create table outer_logs (line text)
+insert into logs values (1, 'abc')
+insert into outer_logs values ('outer')
+create function reverse_code(code varchar) returns text immutable return reverse(code) || left($1, 1) || (current_date - current_date)::text
+create function read_line(entry logs) returns text begin atomic insert into outer_logs select line from logs where id = entry.id;
+  select max((select line from logs)) || count(*) from outer_logs; end
+create function reverse(value varchar) returns text immutable return 'captured'
+create function call_overload(code varchar) returns text return reverse(code)
+alter table logs rename line to message
+select reverse_code('xyz'), read_line(logs) from logs
+set search_path = pg_catalog
+select public.call_overload('xyz')

@@ -1,6 +1,7 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
@@ -84,6 +85,9 @@ public interface DdlSupport {
 
     /** As {@link #resolveExpressionNames}, for query. */
     ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath);
+
+    /** As {@link #resolveExpressionNames}, for a statement in the body of the SQL function routine. */
+    ResolvedNames resolveBodyNames(Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath);
 
     /** Returns the catalog as it is stored, in which the types of all objects have the current enum labels. */
     Catalog loadCatalog();

@@ -13,7 +13,6 @@ import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
-import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.ConstantContext;
 import dev.ordo.sql.parser.Identifiers;
@@ -44,8 +43,9 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         }
     }
 
-    /** Gives the functions, row types, regclass values and enum labels of names their full names in catalog. */
-    static void qualifyNames(TextEditor editor, ResolvedNames names, Catalog catalog) {
+    /** Gives the functions, row types, regclass values and enum labels of names their full names in catalog. A built-in
+     * function gets its schema if qualifiesAllCalls, or if a routine has its name. */
+    static void qualifyNames(TextEditor editor, ResolvedNames names, Catalog catalog, boolean qualifiesAllCalls) {
         for (ResolvedNames.CallTarget call : names.calls()) {
             QualifiedName name = call.name();
             if (!isPlainCall(editor, name)) {
@@ -53,8 +53,9 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             }
             if (catalog.findObject(call.routineOid()) instanceof Routine routine) {
                 editor.replaceName(name.position(), Identifiers.quote(catalog.getQualifiedName(routine)));
-            } else if (catalog.getObjects(Routine.class).stream()
-                    .anyMatch(routine -> routine.name().equals(name.name()))) {
+            } else if (qualifiesAllCalls
+                    || catalog.getObjects(Routine.class).stream()
+                            .anyMatch(routine -> routine.name().equals(name.name()))) {
                 editor.replaceName(name.position(), Identifiers.quote(new QualifiedName("pg_catalog", name.name())));
             }
         }
@@ -109,7 +110,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
 
     private String rewriteText(String text, ResolvedNames names) {
         TextEditor editor = new TextEditor(text);
-        qualifyNames(editor, names, catalog);
+        qualifyNames(editor, names, catalog, definition.isStatement());
         names.fields()
                 .forEach((offset, origin) -> getColumns(catalog, origin.oid()).stream()
                         .filter(column -> column.id() == origin.columnId())
@@ -120,7 +121,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         if (definition.owner() instanceof Table table && definition.kind() == DdlSupport.ExpressionKind.CHECK) {
             rewriteWholeRows(Parser.parseExpression(text), table, editor);
         }
-        if (!(definition.owner() instanceof View)) {
+        if (definition.expression() != null) {
             return rewriter.rewriteExpression(Parser.parseExpression(editor.getText()))
                     .text();
         }
@@ -131,7 +132,10 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             aliases.keepColumnNames(
                     source, getColumns(oldCatalog, source.relationOid()), getColumns(catalog, source.relationOid()));
         }
-        return aliases.keepResultNames(rewriter.rewriteQuery(editor.getText()));
+        return aliases.keepResultNames(
+                definition.isStatement()
+                        ? rewriter.rewriteStatement(editor.getText())
+                        : rewriter.rewriteQuery(editor.getText()));
     }
 
     /** Gives the references in expression to the row of oldTable its new name, and expands those in ROW. */

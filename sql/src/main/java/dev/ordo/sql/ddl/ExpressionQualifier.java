@@ -30,7 +30,7 @@ record ExpressionQualifier(
         List<String> searchPath = chooseSearchPath(source, definitionPath);
         ResolvedNames names = resolveNames(Parser.parseExpression(source.text()), searchPath);
         TextEditor editor = new TextEditor(source.text());
-        DefinitionRewriter.qualifyNames(editor, names, catalog);
+        DefinitionRewriter.qualifyNames(editor, names, catalog, false);
         SourceExpression qualified = new NameRewriter(catalog, searchPath, catalog::getQualifiedName)
                 .rewriteExpression(Parser.parseExpression(editor.getText()));
         if (!names.targets().equals(resolveNames(qualified, definitionPath).targets())) {

@@ -45,13 +45,14 @@ final class RoutineCommands {
                 returnRelation != null ? returnRelation.oid() : 0,
                 statement.returnsSet(),
                 Routine.Language.valueOf(statement.language().toUpperCase(Locale.ROOT)),
-                statement.hasStandardBody()
-                        ? StandardBodies.rewriteBody(statement.body(), context.createQualifier())
-                        : statement.body(),
+                statement.body(),
                 Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
                 statement.isStrict(),
                 statement.isSecurityDefiner(),
                 statement.searchPath());
+        if (statement.hasStandardBody()) {
+            routine = StandardBodies.qualifyNames(routine, context);
+        }
         if (routine.isTriggerFunction()) {
             new TriggerCommands(context).checkFunction(routine);
         }

@@ -1,10 +1,18 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
+import dev.ordo.sql.ast.DmlStatement;
+import dev.ordo.sql.ast.ParsedStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keeps the names in a RETURN or BEGIN ATOMIC body bound to the objects that they denoted when it was defined. */
 final class StandardBodies {
@@ -13,23 +21,60 @@ final class StandardBodies {
 
     private StandardBodies() {}
 
-    /** Returns body as it is stored, with the names that rewriter gives. */
-    static String rewriteBody(String body, NameRewriter rewriter) {
-        return Parser.parseScript(body).stream()
-                .map(statement -> rewriter.rewriteStatement(statement.text()))
-                .collect(Collectors.joining(";\n", MARKER, ""));
+    /** Returns the statements of routine if it has such a body, and otherwise none. */
+    static List<String> listStatements(Routine routine) {
+        return routine.language() == Routine.Language.SQL && routine.body().startsWith(MARKER)
+                ? Parser.parseScript(routine.body().substring(MARKER.length())).stream()
+                        .map(ParsedStatement::text)
+                        .toList()
+                : List.of();
+    }
+
+    static Routine replaceStatements(Routine routine, Stream<String> statements) {
+        return routine.withBody(statements.collect(Collectors.joining(";\n", MARKER, "")));
+    }
+
+    /** Returns routine, whose body is as it was written, with names that no caller's search path affects. */
+    static Routine qualifyNames(Routine routine, DdlContext context) {
+        return replaceStatements(
+                routine,
+                Parser.parseScript(routine.body()).stream()
+                        .map(statement -> qualifyStatement(statement.text(), routine, context)));
+    }
+
+    private static String qualifyStatement(String text, Routine routine, DdlContext context) {
+        TextEditor editor = new TextEditor(text);
+        try {
+            DefinitionRewriter.qualifyNames(
+                    editor,
+                    resolveNames(text, routine, context.getCatalog(), context.searchPath, context.support),
+                    context.getCatalog(),
+                    true);
+        } catch (SqlException e) {
+            DefinitionRewriter.requireBindingError(e); // The body may name objects that are created later.
+        }
+        return context.createQualifier().rewriteStatement(editor.getText());
+    }
+
+    /** Returns what the names denote in text, a statement of routine. */
+    static ResolvedNames resolveNames(
+            String text, Routine routine, Catalog catalog, List<String> searchPath, DdlSupport support) {
+        if (!(Parser.parseStatement(text).statement() instanceof DmlStatement statement)) {
+            throw SqlException.unsupported("resolving the names of a utility statement");
+        }
+        return support.resolveBodyNames(catalog, statement, routine, searchPath);
     }
 
     /** Gives each object of oldCatalog its present name in all such bodies. */
     static void applyRenames(Catalog oldCatalog, DdlContext context) {
         Catalog catalog = context.getCatalog();
         for (Routine routine : catalog.getObjects(Routine.class)) {
-            if (routine.language() == Routine.Language.SQL && routine.body().startsWith(MARKER)) {
-                String body = rewriteBody(
-                        routine.body().substring(MARKER.length()), NameRewriter.createForRenames(oldCatalog, catalog));
-                if (!body.equals(routine.body())) {
-                    context.editor.put(routine.withBody(body));
-                }
+            List<String> statements = listStatements(routine);
+            List<String> renamed = statements.stream()
+                    .map(NameRewriter.createForRenames(oldCatalog, catalog)::rewriteStatement)
+                    .toList();
+            if (!renamed.equals(statements)) {
+                context.editor.put(replaceStatements(routine, renamed.stream()));
             }
         }
     }

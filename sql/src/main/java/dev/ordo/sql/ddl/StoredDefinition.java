@@ -14,6 +14,7 @@ import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +22,26 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * SQL text in the catalog: the query of a view, or an expression of a table or routine.
+ * SQL text in the catalog: the query of a view, an expression of a table or routine, or a statement of {@link
+ * StandardBodies}.
  *
- * @param expression null for the query of a view
+ * @param expression null for a query or statement
+ * @param statementIndex the index of the statement in its body, or -1
  */
 record StoredDefinition(
         SchemaObject owner,
         @Nullable SourceExpression expression,
         ExpressionKind kind,
-        @Nullable SqlType targetType) {
+        @Nullable SqlType targetType,
+        int statementIndex) {
+    private StoredDefinition(
+            SchemaObject owner,
+            @Nullable SourceExpression expression,
+            ExpressionKind kind,
+            @Nullable SqlType targetType) {
+        this(owner, expression, kind, targetType, -1);
+    }
+
     /** Returns the definitions in object, by keys that no rename changes. */
     static Map<String, StoredDefinition> listDefinitions(SchemaObject object) {
         Map<String, StoredDefinition> definitions = new LinkedHashMap<>();
@@ -68,6 +80,12 @@ record StoredDefinition(
         if (object instanceof View) {
             definitions.put("query", new StoredDefinition(object, null, ExpressionKind.CHECK, null));
         }
+        int statementCount = object instanceof Routine routine
+                ? StandardBodies.listStatements(routine).size()
+                : 0;
+        for (int i = 0; i < statementCount; i++) {
+            definitions.put("statement " + i, new StoredDefinition(object, null, ExpressionKind.CHECK, null, i));
+        }
         return definitions;
     }
 
@@ -76,7 +94,14 @@ record StoredDefinition(
         return new StoredDefinition(table, expression, ExpressionKind.CHECK, null);
     }
 
+    boolean isStatement() {
+        return statementIndex >= 0;
+    }
+
     String getText() {
+        if (isStatement()) {
+            return StandardBodies.listStatements((Routine) owner).get(statementIndex);
+        }
         return expression != null ? expression.text() : ((View) owner).queryText();
     }
 
@@ -87,6 +112,10 @@ record StoredDefinition(
 
     /** Returns what the names in text would denote under catalog, in place of this definition. */
     ResolvedNames resolveNames(String text, Catalog catalog, DdlSupport support) {
+        if (isStatement()) {
+            return StandardBodies.resolveNames(
+                    text, (Routine) owner, catalog, catalog.getDefinitionSearchPath(owner.schemaOid()), support);
+        }
         return owner instanceof View view
                 ? support.resolveQueryNames(catalog, Parser.parseQuery(text), view.searchPath())
                 : support.resolveExpressionNames(
@@ -101,6 +130,11 @@ record StoredDefinition(
     /** Returns a copy of the owner with text in place of this definition. */
     @SuppressWarnings("ReferenceEquality")
     SchemaObject replaceText(String text) {
+        if (isStatement()) {
+            List<String> statements = new ArrayList<>(StandardBodies.listStatements((Routine) owner));
+            statements.set(statementIndex, text);
+            return StandardBodies.replaceStatements((Routine) owner, statements.stream());
+        }
         UnaryOperator<SourceExpression> mapper = other -> other == expression ? Parser.parseExpression(text) : other;
         return switch (owner) {
             case Table table -> table.mapExpressions(mapper).mapTriggerConditions(mapper);

@@ -57,7 +57,7 @@ final class StoredDefinitionGuard {
                                     catalog.getObject(old.oid(), SchemaObject.class))
                             .get(key);
                     if (definition != null && !isRedefined(statement, oldDefinition, definition)) {
-                        preserveDefinition(oldDefinition, definition, catalog);
+                        preserveDefinition(statement, oldDefinition, definition, catalog);
                     }
                 }
             });
@@ -150,7 +150,8 @@ final class StoredDefinitionGuard {
                 && object.schemaOid() == context.getCreationSchema(createdName).oid();
     }
 
-    private void preserveDefinition(StoredDefinition old, StoredDefinition definition, Catalog catalog) {
+    private void preserveDefinition(
+            DdlStatement statement, StoredDefinition old, StoredDefinition definition, Catalog catalog) {
         SchemaObject owner = definition.owner();
         List<Object> expected = findTargets(old, old.getText(), oldCatalog);
         List<Object> actual = findTargets(definition, definition.getText(), catalog);
@@ -162,6 +163,14 @@ final class StoredDefinitionGuard {
         String text = expected == null
                 ? null
                 : new DefinitionRewriter(old, oldCatalog, catalog, context.support).tryRewrite(definition);
+        boolean isCapture = actual != null
+                && expected != null
+                && (statement instanceof DdlStatement.CreateFunction
+                        || statement instanceof DdlStatement.Rename
+                        || statement instanceof DdlStatement.ChangeSchema);
+        if (text == null && definition.isStatement() && !isCapture) {
+            return; // A body does not keep its objects from being dropped, created or retyped.
+        }
         if (text == null) {
             throw SqlException.unsupported("a change after which a name in %s \"%s\" would denote another object"
                             .formatted(AccessControl.describeKind(owner), owner.name()))

@@ -5,8 +5,8 @@ import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.parser.Identifiers;
@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds aliases to the query of a view, so that the query sees the names that it saw before a schema change. */
 final class ViewAliases {
-    private final Query query;
+    private final Statement query;
     private final TextEditor editor;
     private final Set<String> usedNames = new HashSet<>();
 
     /** @param editor edits queryText */
     ViewAliases(String queryText, TextEditor editor) {
-        this.query = Parser.parseQuery(queryText);
+        this.query = Parser.parseStatement(queryText).statement();
         this.editor = editor;
         editor.getTokens().forEach(token -> usedNames.add(token.text()));
     }
@@ -116,7 +116,8 @@ final class ViewAliases {
     /** Returns newText, a rewritten version of the query, with the old name for each result column at any level. */
     String keepResultNames(String newText) {
         List<SelectItem> oldItems = SyntaxTrees.findAll(query, SelectItem.class);
-        List<SelectItem> items = SyntaxTrees.findAll(Parser.parseQuery(newText), SelectItem.class);
+        List<SelectItem> items =
+                SyntaxTrees.findAll(Parser.parseStatement(newText).statement(), SelectItem.class);
         TextEditor resultEditor = new TextEditor(newText);
         for (int i = 0; i < items.size(); i++) {
             SelectItem item = items.get(i);

@@ -100,7 +100,7 @@ final class ViewCommands {
         }
         Catalog catalog = context.getCatalog();
         TextEditor editor = new TextEditor(queryText);
-        DefinitionRewriter.qualifyNames(editor, resolveNames(queryText), catalog);
+        DefinitionRewriter.qualifyNames(editor, resolveNames(queryText), catalog, false);
         context.normalizeLiterals(editor, description.dateTimeLiterals());
         description
                 .starExpansions()

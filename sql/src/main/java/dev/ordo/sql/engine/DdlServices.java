@@ -4,6 +4,7 @@ import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Catalog;
@@ -20,6 +21,7 @@ import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.planner.Environment;
+import dev.ordo.sql.planner.RoutineParameters;
 import dev.ordo.sql.planner.StatementPlanner;
 import dev.ordo.sql.planner.TableCompiler;
 import dev.ordo.sql.plpgsql.CompiledRoutine;
@@ -85,6 +87,18 @@ final class DdlServices implements DdlSupport {
     public ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath) {
         return execution.runAs(
                 null, searchPath, true, () -> createPlanner(catalog).resolveNames(query));
+    }
+
+    @Override
+    public ResolvedNames resolveBodyNames(
+            Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath) {
+        RoutineParameters parameters = new RoutineParameters(catalog, routine);
+        return execution.runAs(
+                null,
+                searchPath,
+                true,
+                () -> new StatementPlanner(getEnvironment(catalog), execution, parameters.getTypes(), parameters)
+                        .resolveNames(statement));
     }
 
     @Override

@@ -192,12 +192,12 @@ public final class StatementPlanner {
                 binder.coercions.dateTimeLiterals);
     }
 
-    /** Returns what the names in query denote, whatever the privileges are. */
-    public ResolvedNames resolveNames(Query query) {
+    /** Returns what the names in statement denote, whatever the privileges are. */
+    public ResolvedNames resolveNames(DmlStatement statement) {
         binder.isViewQuery = true;
         NameRecorder recorder = binder.startRecordingNames();
         return recorder.createResult(binder.queries
-                .bindQuery(query, Scope.EMPTY)
+                .bindStatement(statement, Scope.EMPTY, true)
                 .resolveUnknowns(binder)
                 .columns());
     }

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import com.google.common.collect.Iterables;
+import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Scalar;
 import org.jspecify.annotations.Nullable;
 
@@ -21,5 +23,15 @@ public interface Variables {
     /** Returns whether value is the array TG_ARGV, whose first subscript is 0. */
     default boolean isZeroBased(Scalar value) {
         return false;
+    }
+
+    /** Returns the field called name of the record variable recordName, or null. */
+    default @Nullable Scalar findField(@Nullable String recordName, String name) {
+        Scalar record = recordName == null ? null : findVariable(null, recordName);
+        int index = record == null
+                ? -1
+                : Iterables.indexOf(
+                        record.getType().fields(), field -> field.name().equals(name));
+        return record == null || index < 0 ? null : Construct.createFieldSelection(record, index);
     }
 }

@@ -3,7 +3,6 @@ package dev.ordo.sql.plpgsql;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.DmlPlan;
 import dev.ordo.sql.executor.PlanVersion;
 import dev.ordo.sql.executor.Scalar;
@@ -114,9 +113,7 @@ final class EmbeddedSql {
             if (variable != null) {
                 return new Scalar.Parameter(types.get(variable.index()), variable.index());
             }
-            Scalar record = qualifier == null ? null : findVariable(null, qualifier);
-            int fieldIndex = record == null ? -1 : Target.findField(record.getType(), name);
-            return record == null || fieldIndex < 0 ? null : Construct.createFieldSelection(record, fieldIndex);
+            return findField(qualifier, name);
         }
 
         @Override
