@@ -10,7 +10,7 @@ Cause: The repair of unreadable sectors quarantined a store for good at its seco
 
 Fix: While no majority works, a site reads such a store every 2 s, and returns to it once all of it is readable.
 
-Failed attempts: none.
+Failed attempts: ending the quarantine alone left a site with a trimmed log suspect. `UnreadableStore` also restores its vote.
 
 Cost: none.
 

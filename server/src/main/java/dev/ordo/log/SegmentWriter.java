@@ -11,6 +11,11 @@ final class SegmentWriter implements Closeable {
     private final Segment segment;
     private final FileChannel channel;
     private final ByteBuffer buffer;
+
+    /** The header that replaces the end mark. It is written last, so that a killed process leaves no invalid tail. */
+    private final ByteBuffer firstHeader = ByteBuffer.allocate(Segment.RECORD_HEADER_BYTES);
+
+    private long endMarkOffset = Segment.FIRST_RECORD_OFFSET;
     private long nextSeqno;
     /** The offset after the last record, written or buffered. */
     private long endOffset = Segment.FIRST_RECORD_OFFSET;
@@ -41,7 +46,12 @@ final class SegmentWriter implements Closeable {
         if (buffer.remaining() < Segment.RECORD_HEADER_BYTES) {
             writeBuffer();
         }
-        segment.putRecordHeader(buffer, nextSeqno, record);
+        if (endOffset == endMarkOffset) {
+            segment.putRecordHeader(firstHeader, nextSeqno, record);
+            bufferOffset += Segment.RECORD_HEADER_BYTES;
+        } else {
+            segment.putRecordHeader(buffer, nextSeqno, record);
+        }
         for (int copiedBytes = 0; copiedBytes < record.length; ) {
             if (!buffer.hasRemaining()) {
                 writeBuffer();
@@ -60,6 +70,9 @@ final class SegmentWriter implements Closeable {
         }
         buffer.put(segment.encodeEndMark(nextSeqno));
         writeBuffer();
+        StateFile.writeFully(channel, firstHeader.flip(), endMarkOffset);
+        firstHeader.clear();
+        endMarkOffset = endOffset;
         bufferOffset = endOffset;
         channel.force(false);
         writeSyncMark();

@@ -8,7 +8,6 @@ import dev.ordo.log.StateFile;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.PrivateFiles;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,8 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 public record StoreDirectories(Path dataDirectory) {
     private static final Logger LOG = LoggerFactory.getLogger(StoreDirectories.class);
-
-    private static final String UNREADABLE_PREFIX = "the store is unreadable: ";
 
     public Path getStore() {
         return dataDirectory.resolve(DataDirectory.STORE_DIRECTORY_NAME);
@@ -55,7 +52,7 @@ public record StoreDirectories(Path dataDirectory) {
         return dataDirectory.resolve("placeholder");
     }
 
-    private Path getQuarantineMarker() {
+    Path getQuarantineMarker() {
         return dataDirectory.resolve("quarantine");
     }
 
@@ -100,30 +97,6 @@ public record StoreDirectories(Path dataDirectory) {
     public void quarantineStore(String reason) throws IOException {
         Files.writeString(getQuarantineMarker(), reason);
         StateFile.syncPath(dataDirectory);
-    }
-
-    /** As {@link #quarantineStore}, for read errors, which may end. */
-    public void quarantineUnreadableStore(String reason) throws IOException {
-        if (!isQuarantined()) {
-            quarantineStore(UNREADABLE_PREFIX + reason);
-        }
-    }
-
-    /** Ends a quarantine of {@link #quarantineUnreadableStore} if all of the store can be read, and returns whether it has. */
-    public boolean releaseReadableStore() {
-        try {
-            if (!isQuarantined() || !Files.readString(getQuarantineMarker()).startsWith(UNREADABLE_PREFIX)) {
-                return false;
-            }
-            for (Path file : CheckpointFile.listDirectory(getStore())) {
-                Files.copy(file, OutputStream.nullOutputStream());
-            }
-            releaseQuarantine();
-            return true;
-        } catch (IOException e) {
-            LOG.debug("The store is still unreadable: {}", e.toString());
-            return false;
-        }
     }
 
     /** Moves the log of another history to {@link #getDiscarded}. The disk is suspect afterwards. */

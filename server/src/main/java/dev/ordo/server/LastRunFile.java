@@ -1,9 +1,7 @@
 package dev.ordo.server;
 
 import dev.ordo.broadcast.Configuration;
-import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.RecoveredLog;
-import dev.ordo.broadcast.Rejoin;
 import dev.ordo.broadcast.RunRecord;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.SiteConfiguration;
@@ -27,7 +25,7 @@ final class LastRunFile {
     private long incarnation;
     private long configurationVersion;
 
-    /** Evidence of a rollback stays until this run is admitted. */
+    /** Evidence of a rollback stays until {@link #discardEvidence}. */
     private boolean keepsEvidence;
 
     /** {@code pastIncarnations} are those that the data directory records. */
@@ -78,22 +76,15 @@ final class LastRunFile {
         writeFile();
     }
 
-    void handleApplied(Entry entry) {
-        if (entry.body() instanceof Rejoin rejoin) {
-            handleRejoin(rejoin);
-        } else if (entry.body() instanceof Configuration configuration) {
-            recordConfiguration(configuration);
-        }
-    }
-
-    private synchronized void handleRejoin(Rejoin rejoin) {
-        if (keepsEvidence && rejoin.incarnation() == incarnation) {
+    /** Call it once this run is admitted, or the vote on disk is suspect, which keeps the site from voting by itself. */
+    synchronized void discardEvidence() {
+        if (keepsEvidence) {
             keepsEvidence = false;
             writeFile();
         }
     }
 
-    private synchronized void recordConfiguration(Configuration configuration) {
+    synchronized void recordConfiguration(Configuration configuration) {
         configurationVersion = configuration.version();
         writeFile();
     }

@@ -197,10 +197,13 @@ final class Site implements Node, SiteMonitor.Source {
                     watermark.recordApplied(entries.getLast());
                     cluster.handlePublished(entries);
                     appliedLog.appendEntries(entries);
+                    if (protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE) {
+                        lastRun.discardEvidence();
+                    }
                     for (Entry entry : entries) {
-                        lastRun.handleApplied(entry);
                         if (entry.body() instanceof Configuration membership) {
                             VoterCountFile.recordMembership(configuration, membership);
+                            lastRun.recordConfiguration(membership);
                         }
                     }
                 },
@@ -224,6 +227,9 @@ final class Site implements Node, SiteMonitor.Source {
                 new SplittableRandom(new SecureRandom().nextLong()));
         IncarnationFile.addIncarnation(directory.getIncarnationFile(), broadcast.getIncarnation());
         lastRun.recordStart(broadcast.getIncarnation());
+        if (logRecovery.vote().isSuspect()) {
+            lastRun.discardEvidence();
+        }
         cluster.setIncarnation(broadcast.getIncarnation());
         recovery.start(engine);
         protocolThread.start(broadcast, () -> {

@@ -9,6 +9,7 @@ import dev.ordo.broadcast.Vote;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.StoreDirectories;
+import dev.ordo.recovery.UnreadableStore;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
@@ -295,19 +296,31 @@ public final class SiteServer implements AutoCloseable {
         if (cause.isCorruption()) {
             directories.quarantineStore(String.valueOf(cause.getMessage()));
         } else {
-            directories.quarantineUnreadableStore(String.valueOf(cause.getMessage()));
+            new UnreadableStore(directory).beginQuarantine(String.valueOf(cause.getMessage()));
         }
         return true;
     }
 
     /** Read errors of shared storage can quarantine a majority, which then has no donor. */
     private void watchUnreadableStore() {
-        StoreDirectories directories = new StoreDirectories(directory.getPath());
+        UnreadableStore store = new UnreadableStore(directory);
         while (!isClosed) {
-            if (site != null && getStatus().sequencerId() == 0 && directories.releaseReadableStore()) {
+            if (site != null && getStatus().sequencerId() == 0 && store.canEndQuarantine()) {
+                endQuarantine(store);
                 restartSite("the store is readable again");
             }
             Uninterruptibles.sleepUninterruptibly(STORE_RETRY_DELAY);
+        }
+    }
+
+    private synchronized void endQuarantine(UnreadableStore store) {
+        try {
+            if (!isClosed) {
+                stopSite();
+                store.endQuarantine();
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot end the store's quarantine: {}", exception.toString());
         }
     }
 

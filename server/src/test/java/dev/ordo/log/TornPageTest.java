@@ -63,6 +63,15 @@ class TornPageTest {
         assertRecovery(contentAfterThirdSync, List.of(1, 2), true);
     }
 
+    @Test
+    void endsAtEndMarkAfterKillDuringLargeWrite() throws IOException {
+        try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            log.recoverRecords(1, _ -> {});
+            log.appendPadded(4, new byte[SEGMENT_BYTES / 2]);
+        }
+        assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
+    }
+
     private void assertRecovery(byte[] content, List<Integer> expectedSeqnos, boolean expectsInvalidTail)
             throws IOException {
         Files.write(directory.resolve("segment-1"), content);

@@ -8,13 +8,16 @@ import com.google.common.io.MoreFiles;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.broadcast.Payload;
+import dev.ordo.broadcast.RecoveredLog;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.broadcast.Vote;
 import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.OfflineSite;
 import dev.ordo.recovery.StoreDirectories;
+import dev.ordo.recovery.UnreadableStore;
 import dev.ordo.server.config.ClusterInitializer;
+import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.server.status.SiteStatus;
@@ -192,9 +195,33 @@ class SiteFaultTest {
     void returnsToReadableStoreIfNoMajorityWorks() throws Exception {
         startSites(1);
         sites.stopSite(1);
-        new StoreDirectories(getDataDirectory(1)).quarantineUnreadableStore("test");
+        sites.startAll();
+        sites.stopSite(1);
+        try (SegmentedLog log = SegmentedLog.open(getDataDirectory(1).resolve("log"), 1 << 20)) {
+            assertThat(log.trimPrefix(Long.MAX_VALUE - 1, 0)).isTrue();
+        }
+        try (DataDirectory data = DataDirectory.open(sites.getConfiguration(1))) {
+            new UnreadableStore(data).beginQuarantine("test");
+        }
         sites.startAll();
         execute(1, "SELECT * FROM seats");
+    }
+
+    @Test
+    void suspectDiskSupersedesRecordOfLastRun() throws Exception {
+        startSites(1);
+        sites.stopSite(1);
+        MoreFiles.deleteRecursively(getDataDirectory(1));
+        sites.startSite(1);
+        sites.stopSite(1);
+        var emptyLog = RecoveredLog.createEmpty(
+                ClusterInitializer.createMembership(sites.getConfiguration(1).getSites()));
+        List<Long> incarnations =
+                IncarnationFile.readIncarnations(getDataDirectory(1).resolve("incarnations"));
+        assertThat(new LastRunFile(sites.getConfiguration(1), incarnations, emptyLog)
+                        .getRunRecord()
+                        .provesRollback())
+                .isFalse();
     }
 
     @Test
