@@ -66,15 +66,15 @@ public final class IndexLayout {
     /** Returns the entry of the row in rowFrame, or null if a partial index omits it. */
     @Nullable
     Entry createEntry(Frame rowFrame, byte[] rowKey) {
-        @Nullable Object[] values = evaluateKeys(rowFrame);
+        @Nullable Object[] values = evaluateKeys(rowFrame, predicate);
         return values == null ? null : encodeEntry(values, rowKey);
     }
 
-    /** Returns null if a partial index omits the row. Its functions need no EXECUTE, because a deletion evaluates them too. */
-    private @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame) {
+    /** Returns null if filter rejects the row. An index's functions need no EXECUTE, because a deletion evaluates them too. */
+    private @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame, @Nullable Scalar filter) {
         rowFrame.execution.isMaintainingIndex = true;
         try {
-            return predicate != null && !predicate.isTrue(rowFrame) ? null : rowFrame.evaluateAll(keyExpressions);
+            return filter != null && !filter.isTrue(rowFrame) ? null : rowFrame.evaluateAll(keyExpressions);
         } finally {
             rowFrame.execution.isMaintainingIndex = false;
         }
@@ -96,7 +96,7 @@ public final class IndexLayout {
 
     /** Returns the key under which this unique index would hold the row in rowFrame, or null if none can conflict. */
     byte @Nullable [] findUniqueKey(Frame rowFrame) {
-        @Nullable Object[] values = evaluateKeys(rowFrame);
+        @Nullable Object[] values = evaluateKeys(rowFrame, predicate);
         return values == null || Call.hasNull(values)
                 ? null
                 : encodeValues(prefix, index, values).toByteArray();
@@ -135,7 +135,7 @@ public final class IndexLayout {
 
     SqlException createUniqueViolation(Frame rowFrame, String messageFormat, String detailSuffix) {
         String key = TableLayout.describeKey(
-                tableLayout.getTable(), index.keys(), requireNonNull(evaluateKeys(rowFrame)), rowFrame.execution);
+                tableLayout.getTable(), index.keys(), requireNonNull(evaluateKeys(rowFrame, null)), rowFrame.execution);
         return TableWriter.createViolation(
                         SqlState.UNIQUE_VIOLATION,
                         messageFormat + " \"" + index.name() + "\"",

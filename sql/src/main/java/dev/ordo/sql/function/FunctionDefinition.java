@@ -41,8 +41,12 @@ public record FunctionDefinition(
 
     /** Returns a copy that is called on null arguments too. */
     public FunctionDefinition withNullArguments() {
+        return withStrictness(false);
+    }
+
+    public FunctionDefinition withStrictness(boolean newIsStrict) {
         return new FunctionDefinition(
-                name, parameterTypes, returnType, requiredCount, isVariadic, false, volatility, binder);
+                name, parameterTypes, returnType, requiredCount, isVariadic, newIsStrict, volatility, binder);
     }
 
     boolean acceptsArgumentCount(int argumentCount) {

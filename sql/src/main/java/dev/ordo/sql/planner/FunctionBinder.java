@@ -2,6 +2,7 @@ package dev.ordo.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.catalog.Routine;
@@ -246,6 +247,16 @@ final class FunctionBinder {
         List<Scalar> coerced = coercions.coerceArguments(function, arguments);
         if (!(function.body() instanceof RoutineBody body)) {
             binder.isWriting |= StatefulFunctions.isWriting(name);
+            if (name.equals(SiteObjects.SET_CONFIG) && binder.usesOldBehavior(name)) {
+                // Cluster version 3 skips a call with a null argument, and so can replay it.
+                return new Invocation(
+                        new ResolvedFunction(
+                                function.definition().withStrictness(true),
+                                function.argumentTypes(),
+                                function.returnType(),
+                                function.body()),
+                        coerced);
+            }
             return new Invocation(function, coerced);
         }
         Routine routine = body.routine();
