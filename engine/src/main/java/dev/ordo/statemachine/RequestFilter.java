@@ -6,6 +6,7 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocked Bloom filter of all request ids that have ever committed. It tells an id that never committed from one whose
@@ -23,7 +24,7 @@ final class RequestFilter {
     static void add(StoreWriter writer, byte[] requestKey) {
         byte[] key = getBlockKey(requestKey);
         VersionedValue row = writer.get(key, ReadMode.BLOCKING);
-        writer.put(key, setBits(row == null ? new byte[BLOCK_BYTES] : row.value(), requestKey));
+        writer.put(key, setBits(row == null ? null : row.value(), requestKey));
     }
 
     static boolean mayContain(StoreReader state, byte[] requestKey) {
@@ -36,9 +37,9 @@ final class RequestFilter {
         return SystemKeys.begin(SystemKeys.REQUEST_FILTER).writeInt(blockIndex).toByteArray();
     }
 
-    /** Returns a copy of block with the bits of requestKey. */
-    private static byte[] setBits(byte[] block, byte[] requestKey) {
-        byte[] result = block.clone();
+    /** Returns a copy of block, or a new one, with the bits of requestKey. */
+    static byte[] setBits(byte @Nullable [] block, byte[] requestKey) {
+        byte[] result = block == null ? new byte[BLOCK_BYTES] : block.clone();
         long hash = Hashing.farmHashFingerprint64().hashBytes(requestKey).asLong();
         for (int index = 0; index < BITS_PER_KEY; index++, hash >>>= Byte.SIZE) {
             result[(int) (hash & 0xFF) / Byte.SIZE] |= (byte) (1 << (hash & 7));

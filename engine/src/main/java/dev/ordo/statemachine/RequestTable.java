@@ -10,6 +10,7 @@ import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,13 @@ public final class RequestTable {
         int generation = record.requestGeneration;
         VersionedValue row = state.get(getKey(generation, requestKey), mode);
         return row != null || generation == 0 ? row : state.get(getKey(generation - 1, requestKey), mode);
+    }
+
+    /** Returns the request key of a stored row, or null unless it records a commit. */
+    static byte @Nullable [] findCommittedRequestKey(byte[] key, byte[] value) {
+        return Arrays.equals(value, COMMITTED)
+                ? Arrays.copyOfRange(key, getKey(0, new byte[0]).length, key.length)
+                : null;
     }
 
     private static byte[] getKey(int generation, byte[] requestKey) {

@@ -21,6 +21,7 @@ final class SystemKeys {
     static final char TABLE_WATCH = 'W';
     static final char CHANGE_LOG = 'X';
 
+    static final byte[] REQUEST_BACKFILL = begin('Q').toByteArray();
     static final byte[] ORDER_STATE = begin('O').toByteArray();
     static final byte[] SLOT_TABLE = begin('S').toByteArray();
     static final byte[] CLUSTER_RECORD = begin('V').toByteArray();

@@ -75,9 +75,10 @@ final class AdvisoryLocks {
 
     Grant acquire(Lock lock, boolean waits) {
         if (lock.scope() == Scope.TRANSACTION && ticketsByLock.containsKey(lock)) {
+            checkGranted(listTickets(List.of(lock)));
             return Grant.IMMEDIATE;
         }
-        if (reenter(lock)) {
+        if (reenter(lock) || tryTakeOverUnqueuedLock(lock)) {
             return Grant.IMMEDIATE;
         }
         long startNanos = site.scheduler.getNanoTime();
@@ -98,6 +99,17 @@ final class AdvisoryLocks {
         Futures.getOutcome(site.submitter.submit(new Message.Barrier()).join());
         long ticket = Iterables.getLast(tickets.elementSet());
         return table.isGranted(ticket) && tickets.add(ticket);
+    }
+
+    /** Below cluster version 3, a session-level request would wait for its own transaction, so it takes over that ticket. */
+    private boolean tryTakeOverUnqueuedLock(Lock lock) {
+        Multiset<Long> tickets = ticketsByLock.get(new Lock(lock.id(), false, Scope.TRANSACTION));
+        if (hasQueues() || tickets == null || tickets.isEmpty()) {
+            return false;
+        }
+        ticketsByLock.computeIfAbsent(lock, _ -> LinkedHashMultiset.create()).addAll(tickets);
+        tickets.clear();
+        return true;
     }
 
     /** Despite waits, a request is refused below cluster version 3, and if this site drops out of the view. */
@@ -202,6 +214,11 @@ final class AdvisoryLocks {
                 .toList());
     }
 
+    boolean hasSessionLock(long lockId) {
+        return ticketsByLock.containsKey(new Lock(lockId, false, Scope.SESSION))
+                || ticketsByLock.containsKey(new Lock(lockId, true, Scope.SESSION));
+    }
+
     int getTransactionLockCount() {
         return transactionLocks.size();
     }
@@ -236,11 +253,15 @@ final class AdvisoryLocks {
     /** Returns the guards of the transaction's commit, or throws if a lock is known to be lost. */
     CommitGuards createGuards(byte @Nullable [] roleRequestKey) {
         List<Long> tickets = listTickets(ticketsByLock.keySet());
+        checkGranted(tickets);
+        return new CommitGuards(roleRequestKey, tickets, listTickets(transactionLocks));
+    }
+
+    private void checkGranted(List<Long> tickets) {
         SqlException refusal = table.findRefusal(tickets);
         if (refusal != null) {
             throw refusal;
         }
-        return new CommitGuards(roleRequestKey, tickets, listTickets(transactionLocks));
     }
 
     private List<Long> listTickets(Collection<Lock> locks) {

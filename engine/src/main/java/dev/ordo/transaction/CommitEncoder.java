@@ -77,6 +77,9 @@ final class CommitEncoder {
                             usesEscrow
                                     ? transaction.escrowReads.createCapture(steps.size(), captured.escrowRecorder())
                                     : null);
+            if (invocation != null && invocation.getByteCount() > MAX_TOTAL_INVOCATION_BYTES) {
+                invocation = null;
+            }
             invocationBytes += invocation == null ? 0 : invocation.getByteCount();
             steps.add(new Step(
                     invocation,

@@ -394,6 +394,7 @@ public final class Engine implements AutoCloseable {
         site.admission.tick(nowNanos);
         site.intents.tick(nowNanos);
         site.schemaChanges.tick(nowNanos);
+        site.requestBackfill.tick();
         site.hotRows.tick(nowNanos);
         site.seqnoWaiters.releaseWaiters(nowNanos);
     }

@@ -88,6 +88,9 @@ final class OriginContext implements ExecutionContext {
     /** The total duration of the captured statements. */
     private long executionNanos;
 
+    /** Whether it has a lock that only certification enforces, as below cluster version 3. */
+    private boolean hasCertifiedLock;
+
     // The state of the current statement.
     private long statementStartNanos;
     private long noticeByteCount;
@@ -647,6 +650,29 @@ final class OriginContext implements ExecutionContext {
         return connection.site.stateMachine.getClusterVersion() < CommitGuards.MIN_CLUSTER_VERSION
                 ? null
                 : this::acquireTransactionLock;
+    }
+
+    @Override
+    public boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
+        AdvisoryLocks.Lock lock =
+                new AdvisoryLocks.Lock(AdvisoryLockTable.computeLockId(key), false, AdvisoryLocks.Scope.TRANSACTION);
+        // The lock table of that version has no shared mode, and no sessions.
+        if (isShared || connection.getLocks().hasSessionLock(lock.id())) {
+            hasCertifiedLock = true;
+            return true;
+        }
+        replayObstacle = "it takes an advisory lock before the upgrade of the cluster";
+        return acquireLock(lock, waits);
+    }
+
+    /** Throws 40001 if the cluster version has stopped enforcing one of the transaction's locks. */
+    void checkLocksEnforced() {
+        if (hasCertifiedLock && getClusterVersion() >= CommitGuards.MIN_CLUSTER_VERSION) {
+            throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "transaction aborted: it took an advisory lock before the upgrade of the cluster")
+                    .withHint("Retry the transaction.");
+        }
     }
 
     private boolean acquireTransactionLock(@Nullable Object[] key, boolean isShared, boolean waits) {

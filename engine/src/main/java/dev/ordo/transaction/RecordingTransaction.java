@@ -258,7 +258,7 @@ final class RecordingTransaction extends BufferedTransaction {
             }
             readStart = step.readEnd();
         }
-        return "the client has received its notices, or its text or parameters exceed 64 KiB";
+        return "the client has received its notices, or its text or parameters exceed 64 KiB, or its escrow changes 512 KiB";
     }
 
     /** Returns whether key is among the reads in {@code [fromIndex, toIndex)}. Every statement reads the catalog. */

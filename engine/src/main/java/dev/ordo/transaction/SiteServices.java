@@ -78,6 +78,7 @@ final class SiteServices {
     final SeqnoWaiters seqnoWaiters;
     final Committer committer;
     final SchemaChangeExpiry schemaChanges;
+    final RequestFilterBackfill requestBackfill;
 
     private final RandomGenerator random;
 
@@ -119,6 +120,7 @@ final class SiteServices {
         seqnoWaiters = new SeqnoWaiters(store, scheduler);
         committer = new Committer(this);
         schemaChanges = new SchemaChangeExpiry(this);
+        requestBackfill = new RequestFilterBackfill(this);
     }
 
     /** Returns random bits. Thread-safe. */

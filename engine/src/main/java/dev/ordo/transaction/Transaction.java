@@ -485,6 +485,7 @@ public final class Transaction {
         try {
 
             growthGate.checkCommit(site.cluster);
+            context.checkLocksEnforced();
             // Replay finds the role by its name, which may denote another role by now.
             connection.client.checkRole(site.readLatest(mode, site.catalogStore::load));
 

@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
@@ -14,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -109,6 +112,18 @@ final class TestClient extends SystemClient {
         QueryResult result = executeHeld(sql, parameters);
         transaction.markResultsReceived();
         return result;
+    }
+
+    /** Runs a query that waits for one ordered message on another thread, while this one runs the cluster. */
+    List<String> queryOnWorker(String query) throws InterruptedException, ExecutionException {
+        execute("SELECT 1");
+        PreparedSql statement = transaction.prepare(query, List.of(), ReadMode.BLOCKING);
+        FutureTask<QueryResult> task =
+                new FutureTask<>(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING));
+        Thread worker = Thread.ofPlatform().start(task);
+        await().until(() -> task.isDone() || worker.getState() == Thread.State.WAITING);
+        cluster.settle();
+        return readRows(task.get());
     }
 
     CompletableFuture<Long> startCommit() {

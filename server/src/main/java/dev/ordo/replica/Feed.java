@@ -1,5 +1,6 @@
 package dev.ordo.replica;
 
+import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.server.config.SiteAddress;
@@ -152,7 +153,10 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
                 if (header == null) {
                     throw new IOException("a payload has no replica header");
                 }
-                router.refreshRoute(header.replicaId(), channel);
+                if (submit.payload().length > Payload.MAX_DATA_BYTES) {
+throw new IOException("a payload is too large: length=" + submit.payload().length);
+}
+router.refreshRoute(header.replicaId(), channel);
                 cluster.submit(submit.payload());
             } else {
                 throw new IOException("unexpected " + message.getClass().getSimpleName());

@@ -122,6 +122,11 @@ public interface ExecutionContext extends FunctionContext {
     /** Reports that the result may depend on any object of the catalog, and not only on those that the statement uses. */
     default void reportCatalogRead() {}
 
+    /** Below the cluster version of {@link #getTransactionLocks}, returns whether the transaction gets the lock of key. */
+    default boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
+        return true;
+    }
+
     /** Reports the start of an INSERT, UPDATE or DELETE. With isOutermost, it is in the first plan of the client's statement. */
     default void reportModification(boolean isOutermost) {}
 

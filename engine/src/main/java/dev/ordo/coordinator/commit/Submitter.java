@@ -1,5 +1,6 @@
 package dev.ordo.coordinator.commit;
 
+import dev.ordo.broadcast.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.Timeouts;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Submitter {
     private static final int MAX_BATCH_BYTES = 128 << 10;
+
+    /** A larger message might not fit a payload, beside earlier messages and the headers. */
+    private static final int MAX_MESSAGE_BYTES = Payload.MAX_DATA_BYTES - 2 * MAX_BATCH_BYTES;
 
     /** A window is sent in at least this many payloads, so that it opens gradually. */
     private static final int MIN_BATCHES_PER_WINDOW = 8;
@@ -120,6 +124,9 @@ public final class Submitter {
      */
     public CompletableFuture<Delivery> submit(Message message, long timeoutNanos, @Nullable Message successor) {
         ByteWriter encoding = MessageCodec.encodeMessage(message);
+        if (encoding.size() > MAX_MESSAGE_BYTES) {
+            return CompletableFuture.completedFuture(new Rejected());
+        }
         SendQueue queue = getQueue(TrafficClass.classifyMessage(message, encoding.size()));
         long nowNanos = scheduler.getNanoTime();
         long deadlineNanos = nowNanos + Math.max(timeoutNanos, timeouts.minSubmissionNanos());

@@ -563,6 +563,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public boolean acquireUnqueuedLock(@Nullable Object[] key, boolean isShared, boolean waits) {
+        return context.acquireUnqueuedLock(key, isShared, waits);
+    }
+
+    @Override
     public void reportMemberScan(int tableOid, int memberOid) {
         context.reportMemberScan(tableOid, memberOid);
     }

@@ -208,6 +208,9 @@ public final class StatefulFunctions {
         if (locks != null) {
             return locks.acquire(arguments, !isExclusive, waits);
         }
+        if (!execution.acquireUnqueuedLock(arguments, !isExclusive, waits)) {
+            return false;
+        }
         long hash = 0;
         for (Object argument : arguments) {
             hash = (hash + (Long) requireNonNull(argument)) * 0x9E3779B97F4A7C15L;

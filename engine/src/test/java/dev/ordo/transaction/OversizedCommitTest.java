@@ -1,0 +1,32 @@
+package dev.ordo.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class OversizedCommitTest {
+    @Test
+    void omitsAnInvocationWithManyUndoneEscrowChanges() {
+        VirtualCluster cluster = new VirtualCluster(1);
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE events (name text PRIMARY KEY, sold int)");
+        client.run("ALTER TABLE events ALTER sold SET (escrow = unchecked)");
+        client.run("INSERT INTO events SELECT repeat('x', 8000) || i, 0 FROM generate_series(1, 10) i");
+        long initialByteCount = cluster.getOrderedByteCount();
+        client.execute("SELECT sold FROM events");
+        client.run("""
+                DO $$ BEGIN
+                    FOR i IN 1..20 LOOP
+                        BEGIN
+                            UPDATE events SET sold = sold + 1;
+                            RAISE EXCEPTION 'undo';
+                        EXCEPTION WHEN raise_exception THEN NULL;
+                        END;
+                    END LOOP;
+                    UPDATE events SET sold = sold + 1;
+                END $$""");
+
+        assertThat(cluster.getOrderedByteCount() - initialByteCount).isLessThan(1 << 20);
+        assertThat(client.run("SELECT DISTINCT sold FROM events")).containsExactly("1");
+    }
+}
