@@ -13,7 +13,7 @@ locks to the next attempt, releases those that it no longer asks for, restores i
 
 **Failed attempts.** None.
 
-**Cost.** 40001 if the statement has called `currval`, an unlock or another function whose effect cannot be undone. The scan that
+**Cost.** 40001 if the statement has called an unlock or another function whose effect cannot be undone. The scan that
 was open keeps its rows, as in PostgreSQL.
 
 **Test.** `LockVisibilityTest`.

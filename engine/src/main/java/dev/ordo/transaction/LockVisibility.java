@@ -1,6 +1,8 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
 import dev.ordo.storage.ReadMode;
@@ -16,6 +18,8 @@ import java.util.function.Predicate;
  * so far allow it. Until then, each read is compared with the state at the grant, and a difference aborts the statement.
  */
 final class LockVisibility {
+    final NamedObjects namedObjects = new NamedObjects();
+
     private final SiteServices site;
 
     /** Whether the transaction has waited for a lock since its snapshot. */
@@ -88,12 +92,31 @@ final class LockVisibility {
     }
 
     /** No plan is running, so a change of objects that the transaction has not used is no obstacle. */
-    private static boolean tryMoveSnapshot(RecordingTransaction transaction) {
-        if (!transaction.canMoveSnapshot() || !transaction.isReplayable()) {
-            return transaction.tryMoveSnapshot(ReadMode.BLOCKING);
+    private boolean tryMoveSnapshot(RecordingTransaction transaction) {
+        if (transaction.tryMoveSnapshot(ReadMode.BLOCKING)) {
+            return true;
+        }
+        if (!transaction.canMoveSnapshot()
+                || transaction.hasStreamingResults()
+                || transaction.catalogReads.dependsOnAllObjects()) {
+            return false;
         }
         Step whole = new Step(null, transaction.getReads(), transaction.getWrites(0, transaction.getWriteCount()));
+        // A write also depends on objects that name its table, such as foreign keys.
+        List<Read> reads = whole.writes().isEmpty()
+                ? whole.reads().stream()
+                        .filter(read -> !CatalogKeys.isVersionKey(read.key()))
+                        .toList()
+                : transaction
+                        .catalogReads
+                        .narrowSteps(List.of(whole))
+                        .getFirst()
+                        .reads();
         return transaction.tryMoveSnapshot(
-                transaction.catalogReads.narrowSteps(List.of(whole)).getFirst().reads(), ReadMode.BLOCKING);
+                reads,
+                latest -> namedObjects.areUnchanged(
+                        transaction.loadCommittedCatalog(),
+                        site.catalogStore.load(new BufferedTransaction(latest, ReadMode.BLOCKING))),
+                ReadMode.BLOCKING);
     }
 }

@@ -98,6 +98,7 @@ final class OriginContext implements ExecutionContext {
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean hasSideEffects;
+    private @Nullable Runnable sequenceRestoration;
     private @Nullable PreparedSql runningStatement;
     private boolean hasCalledSiteFunction;
     private boolean hasQueriedCatalog;
@@ -148,6 +149,7 @@ final class OriginContext implements ExecutionContext {
         replayObstacle = null;
         deniedConstruct = null;
         hasSideEffects = false;
+        sequenceRestoration = null;
         runningStatement = null;
         hasCalledSiteFunction = false;
         hasQueriedCatalog = false;
@@ -167,6 +169,7 @@ final class OriginContext implements ExecutionContext {
 
     void setRunningStatement(PreparedSql statement) {
         runningStatement = statement;
+        lockVisibility.namedObjects.addStatement(statement);
     }
 
     boolean hasCalledSiteFunction() {
@@ -237,6 +240,9 @@ final class OriginContext implements ExecutionContext {
 
     /** Forgets an attempt that would have blocked. */
     void undoStatement() {
+        if (sequenceRestoration != null) {
+            sequenceRestoration.run();
+        }
         restoreConstraintModes(modesBeforeStatement);
         staleWarning = null;
         heldNotices = null;
@@ -451,6 +457,7 @@ final class OriginContext implements ExecutionContext {
                     SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute nextval() in a read-only transaction");
         }
         recording.catalogReads.addSequence(sequence.oid());
+        saveSequenceValues();
         long value;
         Sequence committed = recording.hasStructuralWrites() ? findInSnapshot(sequence, recording) : sequence;
         if (committed == null || committed.generation() != sequence.generation()) {
@@ -473,6 +480,19 @@ final class OriginContext implements ExecutionContext {
         return value;
     }
 
+    /** Lets {@link #undoStatement} restore {@code currval} and {@code lastval}. */
+    private void saveSequenceValues() {
+        if (sequenceRestoration == null) {
+            Map<Integer, Long> values = Map.copyOf(connection.currentSequenceValues);
+            int lastOid = connection.lastSequenceOid;
+            sequenceRestoration = () -> {
+                connection.currentSequenceValues.clear();
+                connection.currentSequenceValues.putAll(values);
+                connection.lastSequenceOid = lastOid;
+            };
+        }
+    }
+
     private @Nullable Sequence findInSnapshot(Sequence sequence, RecordingTransaction recording) {
         BufferedTransaction committed = new BufferedTransaction(recording.getSnapshot(), recording.getReadMode());
         return connection.site.catalogStore.load(committed).findObject(sequence.oid()) instanceof Sequence stored
@@ -482,9 +502,9 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public long getCurrentSequenceValue(@Nullable Sequence sequence) {
-        requireWorker(); // A repetition of the statement would see the values that this attempt draws later.
+
         replayObstacle = "it calls currval or lastval";
-        effects.forbidRestart();
+
         hasSideEffects = true;
         if (transaction instanceof RecordingTransaction recording) {
             recording.fixSequenceValues();
@@ -507,6 +527,7 @@ final class OriginContext implements ExecutionContext {
     @Override
     public void setCurrentSequenceValue(Sequence sequence, long value) {
         replayObstacle = "it calls setval";
+        saveSequenceValues();
         connection.currentSequenceValues.put(sequence.oid(), value);
     }
 

@@ -13,19 +13,24 @@ import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Draws from the sequences that a transaction has created or changed, whose counters only it can see. */
 final class PrivateSequences {
-    private record Position(Sequence sequence, long lastValue) {}
+    private record Position(Sequence sequence, SequenceStore.Counter firstCounter, long lastValue) {}
 
     private final SiteServices site;
     private final RecordingTransaction transaction;
 
     /** By {@link CapturedValues#getSequenceTag}. */
     private final Map<Long, Position> positionsByTag = new TreeMap<>();
+
+    private final Map<Sequence, LongSupplier> supplies = new HashMap<>();
 
     PrivateSequences(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
@@ -39,23 +44,35 @@ final class PrivateSequences {
      */
     long nextValue(Sequence sequence, @Nullable Sequence committed) {
         byte[] counterKey = CatalogKeys.encodeCounterKey(sequence.oid());
-        Long reserved = committed == null || transaction.isWritten(counterKey) ? null : findReservedValue(committed);
-        if (reserved != null && reserved >= sequence.minValue() && reserved <= sequence.maxValue()) {
-            return reserved;
-        }
         long tag = CapturedValues.getSequenceTag(sequence);
-
-        long value = SequenceStore.reserve(transaction, sequence, 1).firstValue();
-        if (positionsByTag.put(tag, new Position(sequence, value)) == null && committed != null) {
+        if (committed != null && !committed.isCyclic() && !transaction.isWritten(counterKey)) {
+            Long reserved = findReservedValue(sequence, committed);
+            if (reserved != null) {
+                return reserved;
+            }
+            // The committed counter has reached a limit of either version, so no later reservation matters.
+            SequenceStore.writeCounter(
+                    transaction,
+                    sequence,
+                    site.readLatest(ReadMode.BLOCKING, latest -> SequenceStore.readCounter(latest, committed)));
+        }
+        Position previous = positionsByTag.get(tag);
+        SequenceStore.Counter firstCounter =
+                previous != null ? previous.firstCounter() : SequenceStore.readCounter(transaction, sequence);
+        if (previous == null && committed != null) {
             checkCounterUnchanged(sequence, counterKey);
         }
+        long value = SequenceStore.reserve(transaction, sequence, 1).firstValue();
+        positionsByTag.put(tag, new Position(sequence, firstCounter, value));
         return value;
     }
 
-    /** Returns null if committed is exhausted, or may start again where its changed version continues. */
-    private @Nullable Long findReservedValue(Sequence committed) {
+    /** Returns null if committed has no value left in the range of sequence. */
+    private @Nullable Long findReservedValue(Sequence sequence, Sequence committed) {
         try {
-            return committed.isCyclic() ? null : Long.valueOf(site.sequences.nextValue(committed, ReadMode.BLOCKING));
+            long value = supplies.computeIfAbsent(sequence, _ -> site.sequences.createSupply(committed, sequence))
+                    .getAsLong();
+            return value >= sequence.minValue() && value <= sequence.maxValue() ? Long.valueOf(value) : null;
         } catch (SqlException e) {
             if (e.state() != SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED) {
                 throw e;
@@ -70,7 +87,7 @@ final class PrivateSequences {
             for (Read read : transaction.getReads()) {
                 if (Arrays.equals(read.key(), counterKey)
                         && !read.isUnchanged(latest, transaction.getSnapshotSeqno(), ReadMode.BLOCKING)) {
-                    positionsByTag.remove(CapturedValues.getSequenceTag(sequence));
+
                     throw new SqlException(
                                     SqlState.SERIALIZATION_FAILURE,
                                     "could not serialize access: values of sequence \"%s\" were reserved after the snapshot"
@@ -78,6 +95,21 @@ final class PrivateSequences {
                             .withHint("Retry the transaction.");
                 }
             }
+        }
+    }
+
+    /** Gives current the position of an undone version of it, if that one has continued its private counter. */
+    private void inheritPosition(Sequence current, Position undone, KeyValueTransaction unrecorded) {
+        long tag = CapturedValues.getSequenceTag(current);
+        Position own = positionsByTag.get(tag);
+        SequenceStore.Counter counter = own != null
+                ? new SequenceStore.Counter(own.lastValue(), true)
+                : SequenceStore.readCounter(unrecorded, current);
+        if (counter.equals(undone.firstCounter())
+                && current.increment() == undone.sequence().increment()
+                && transaction.isWritten(CatalogKeys.encodeCounterKey(current.oid()))) {
+            positionsByTag.put(
+                    tag, new Position(current, own != null ? own.firstCounter() : counter, undone.lastValue()));
         }
     }
 
@@ -93,12 +125,17 @@ final class PrivateSequences {
         try {
             KeyValueTransaction unrecorded = ForwardingTransaction.withUnrecordedReads(transaction);
             Catalog catalog = site.catalogStore.load(unrecorded);
-            positionsByTag
-                    .values()
-                    .removeIf(
-                            position -> !(catalog.findObject(position.sequence().oid()) instanceof Sequence current)
-                                    || current.generation()
-                                            < position.sequence().generation());
+            for (Position position : List.copyOf(positionsByTag.values())) {
+                Sequence current =
+                        catalog.findObject(position.sequence().oid()) instanceof Sequence found ? found : null;
+                if (current == null
+                        || current.generation() < position.sequence().generation()) {
+                    positionsByTag.remove(CapturedValues.getSequenceTag(position.sequence()));
+                    if (current != null) {
+                        inheritPosition(current, position, unrecorded);
+                    }
+                }
+            }
             for (Position position : positionsByTag.values()) {
                 Sequence current = catalog.getObject(position.sequence().oid(), Sequence.class);
                 SequenceStore.Counter counter = new SequenceStore.Counter(position.lastValue(), true);

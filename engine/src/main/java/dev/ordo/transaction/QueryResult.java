@@ -92,6 +92,11 @@ public final class QueryResult implements StatementResult {
         return buffered.replayEffects().notices();
     }
 
+    /** Returns the buffered rows that {@link #nextRow} has returned. */
+    List<@Nullable Object[]> getFetchedRows() {
+        return buffered.rows().subList(0, nextRowIndex);
+    }
+
     BufferedResult getBuffered() {
         return buffered;
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The origin's view of the keyspace. It records reads and writes by statement, and enforces their limits. */
@@ -180,11 +181,11 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Moves the snapshot to the latest state if it can move, and the reads so far are unchanged. Returns whether it has. */
     boolean tryMoveSnapshot(ReadMode mode) {
-        return tryMoveSnapshot(reads, mode);
+        return tryMoveSnapshot(reads, _ -> true, mode);
     }
 
-    /** The same with equivalentReads in place of the reads so far. */
-    boolean tryMoveSnapshot(List<Read> equivalentReads, ReadMode mode) {
+    /** The same with equivalentReads in place of the reads so far, if the latest state also satisfies condition. */
+    boolean tryMoveSnapshot(List<Read> equivalentReads, Predicate<Snapshot> condition, ReadMode mode) {
         // A running statement may hold rows outside the read set, such as the candidates of SKIP LOCKED.
         if (!canMoveSnapshot() || (streamingResultCount > 0 ? hasEverReadUnrecordedRows : hasReadUnrecordedRows)) {
             return false;
@@ -192,7 +193,8 @@ final class RecordingTransaction extends BufferedTransaction {
         Snapshot latest = site.store.acquireSnapshot();
         Snapshot unused = latest;
         try {
-            if (!equivalentReads.stream().allMatch(read -> read.isUnchanged(latest, snapshotSeqno, mode))) {
+            if (!equivalentReads.stream().allMatch(read -> read.isUnchanged(latest, snapshotSeqno, mode))
+                    || !condition.test(latest)) {
                 return false;
             }
             unused = snapshot;
@@ -217,6 +219,10 @@ final class RecordingTransaction extends BufferedTransaction {
         }
         grantSnapshot = state;
         setState(state == null ? snapshot : new ComparingReader(snapshot, state));
+    }
+
+    boolean hasStreamingResults() {
+        return streamingResultCount > 0;
     }
 
     /** Adds difference to the number of results that have rows left to compute. */
@@ -398,6 +404,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Removes every trace of the current statement, whose result nobody has seen. */
     void undoStatement() {
+        sequenceDraws.undoStep(steps.size());
         hasReadUnrecordedRows = false;
         closeStatementCursors();
         rollbackToSavepoint(statementWriteStart);
@@ -466,7 +473,23 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     public byte @Nullable [] getUnrecorded(byte[] key) {
         noteUnrecordedRead(key);
+        if (key[0] != CATALOG_PREFIX) {
+            checkUnchangedAtGrant(Read.Kind.VALUE, key);
+        }
         return super.getUnrecorded(key);
+    }
+
+    /** Compares the stored row, from which a write of the transaction's own stems too. */
+    private void checkUnchangedAtGrant(Read.Kind kind, byte[] key) {
+        if (grantSnapshot == null) {
+            return;
+        }
+        Read.Kind storedKind = snapshot.get(key, getReadMode()) == null
+                ? Read.Kind.ABSENT
+                : kind == Read.Kind.PRESENT || kind == Read.Kind.OWN_PRESENT ? Read.Kind.PRESENT : Read.Kind.VALUE;
+        if (!Read.ofKey(storedKind, key).isUnchanged(grantSnapshot, snapshotSeqno, getReadMode())) {
+            throw StatementAbort.forOutdatedSnapshot();
+        }
     }
 
     private void noteUnrecordedRead(byte[] key) {
@@ -557,9 +580,7 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRead(Read.Kind kind, byte[] key) {
         hasReadRows |= key[0] != CATALOG_PREFIX;
-        if (grantSnapshot != null && !Read.ofKey(kind, key).isUnchanged(grantSnapshot, snapshotSeqno, getReadMode())) {
-            throw StatementAbort.forOutdatedSnapshot();
-        }
+        checkUnchangedAtGrant(kind, key);
         if (isRecording) {
             addRead(Read.ofKey(kind, key).truncateKeys());
         }

@@ -43,7 +43,9 @@ final class ReturnedRows {
     private final CapturedStatement captured;
     private final int resultIndex;
     private @Nullable Set<byte[]> readRowKeys;
-    private @Nullable Comparison comparison;
+    private @Nullable Comparison valueComparison;
+    private @Nullable Comparison rowComparison;
+    private int comparedRowCount;
 
     /** Describes the rows from which the result column at resultIndex of the step at stepIndex stems. */
     ReturnedRows(
@@ -56,15 +58,42 @@ final class ReturnedRows {
     }
 
     Status getStatus(byte[] rowKey) {
-        readRowKeys = readRowKeys != null ? readRowKeys : collectReadRowKeys();
-        if (readRowKeys.size() == 1 && readRowKeys.contains(rowKey) && getWriteCount(stepIndex) == 0) {
-            // An outer join may have returned null in its place.
-            if (captured.result().getBuffered().rows().getFirst()[resultIndex] != null) {
-                return Status.RETURNED;
-            }
+        List<@Nullable Object[]> rows = stepIndex < transaction.getReceivedStepCount()
+                ? captured.result().getFetchedRows()
+                : captured.result().getBuffered().rows();
+        if (rows.isEmpty()) {
+            return Status.NOT_RETURNED;
         }
-        comparison = comparison != null ? comparison : new Comparison(readRowKeys);
-        return comparison.getStatus(rowKey, readRowKeys.contains(rowKey));
+        readRowKeys = readRowKeys != null ? readRowKeys : collectReadRowKeys();
+        boolean wasRead = readRowKeys.contains(rowKey);
+        // An outer join may have returned null in its place.
+        if (readRowKeys.size() == 1
+                && wasRead
+                && getWriteCount(stepIndex) == 0
+                && rows.getFirst()[resultIndex] != null) {
+            return Status.RETURNED;
+        }
+        if (rowComparison == null || comparedRowCount != rows.size()) {
+            comparedRowCount = rows.size();
+            rowComparison = new Comparison(rows, readRowKeys, false);
+            valueComparison = mayJoinItself() ? new Comparison(rows, readRowKeys, true) : null;
+        }
+        Status status = rowComparison.getStatus(rowKey, wasRead);
+        return status == Status.RETURNED || valueComparison == null
+                ? status
+                : valueComparison.getStatus(rowKey, wasRead);
+    }
+
+    /** Returns whether the table's columns in one result row may stem from several of its rows. */
+    private boolean mayJoinItself() {
+        Statement statement = captured.statement().getStatement();
+        List<String> names = SyntaxTrees.findAll(statement, FromItem.Relation.class).stream()
+                .map(relation -> relation.name().name())
+                .toList();
+        long targetCount = SyntaxTrees.findAll(statement, DmlStatement.class).stream()
+                .filter(dml -> !(dml instanceof Query))
+                .count();
+        return Set.copyOf(names).size() < names.size() || targetCount + (names.contains(table.name()) ? 1 : 0) > 1;
     }
 
     private int getWriteCount(int lastStepIndex) {
@@ -118,10 +147,9 @@ final class ReturnedRows {
         private final Multiset<ByteBuffer> returnedProjections = HashMultiset.create();
         private final Multiset<ByteBuffer> readProjections = HashMultiset.create();
 
-        Comparison(Set<byte[]> rowKeys) {
-            boolean mayJoinItself = mayJoinItself();
+        Comparison(List<@Nullable Object[]> rows, Set<byte[]> rowKeys, boolean isValueOnly) {
             resultIndexes = IntStream.range(0, columns.size())
-                    .filter(index -> mayJoinItself
+                    .filter(index -> isValueOnly
                             ? index == resultIndex
                             : columns.get(index).tableOid() == table.oid())
                     .filter(index -> columns.get(index).type().oid()
@@ -129,28 +157,13 @@ final class ReturnedRows {
                                     .type()
                                     .oid())
                     .toArray();
-            captured.result()
-                    .getBuffered()
-                    .rows()
-                    .forEach(row -> returnedProjections.add(encodeProjection(row, index -> index)));
+            rows.forEach(row -> returnedProjections.add(encodeProjection(row, index -> index)));
             for (byte[] key : rowKeys) {
                 ByteBuffer projection = readProjection(key, stepIndex);
                 if (projection != null && returnedProjections.contains(projection)) {
                     readProjections.add(projection);
                 }
             }
-        }
-
-        /** Returns whether the table's columns in one result row may stem from several of its rows. */
-        private boolean mayJoinItself() {
-            Statement statement = captured.statement().getStatement();
-            List<String> names = SyntaxTrees.findAll(statement, FromItem.Relation.class).stream()
-                    .map(relation -> relation.name().name())
-                    .toList();
-            long targetCount = SyntaxTrees.findAll(statement, DmlStatement.class).stream()
-                    .filter(dml -> !(dml instanceof Query))
-                    .count();
-            return Set.copyOf(names).size() < names.size() || targetCount + (names.contains(table.name()) ? 1 : 0) > 1;
         }
 
         Status getStatus(byte[] rowKey, boolean wasRead) {

@@ -30,6 +30,10 @@ final class SequenceDraws {
         draws.add(new Draw(stepIndex, new SequenceValue(sequenceOid, value)));
     }
 
+    void undoStep(int stepIndex) {
+        draws.removeIf(draw -> draw.stepIndex == stepIndex);
+    }
+
     /** Assigns the draws of the steps from stepCount on to the one step that replaces them. */
     void rollbackToStep(int stepCount) {
         draws.replaceAll(draw -> new Draw(Math.min(draw.stepIndex, stepCount), draw.result));

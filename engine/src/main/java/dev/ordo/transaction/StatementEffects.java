@@ -65,10 +65,6 @@ final class StatementEffects {
         isRestartable &= REPEATABLE_FUNCTION_NAMES.matcher(name).matches();
     }
 
-    void forbidRestart() {
-        isRestartable = false;
-    }
-
     /** Returns whether an earlier attempt has sent notice. It aborts the statement if that one has sent another. */
     boolean recordNotice(SqlException notice) {
         if (!isRunning) {
@@ -93,7 +89,7 @@ final class StatementEffects {
     }
 
     private StatementAbort createFinalAbort() {
-        forbidRestart();
+        isRestartable = false;
         return StatementAbort.forOutdatedSnapshot();
     }
 

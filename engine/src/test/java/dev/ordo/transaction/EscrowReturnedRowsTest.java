@@ -39,6 +39,7 @@ class EscrowReturnedRowsTest {
             SELECT sold FROM events                                                        | 5
             SELECT * FROM events ORDER BY name LIMIT 1                                     | 5
             SELECT a.id, b.sold FROM events a, events b WHERE a.id = 1 AND b.id = a.id + 1 | 5
+            SELECT * FROM events WHERE id IN (SELECT id FROM events WHERE name = 'ballet') | 5
             UPDATE events SET name = 'dance' WHERE name = 'ballet' RETURNING *             | 5
             """)
     void resetIsADifferenceOnlyInAReturnedRow(String query, String expectedSold) {
@@ -56,6 +57,15 @@ class EscrowReturnedRowsTest {
         client.commit();
 
         assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly(expectedSold);
+    }
+
+    @Test
+    void resetOfARowThatWasNotFetchedIsAbsolute() {
+        client.executeHeld("SELECT * FROM events ORDER BY id").nextRow();
+        resetBesideSale("SELECT 1");
+        client.commit();
+
+        assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly("0");
     }
 
     @Test

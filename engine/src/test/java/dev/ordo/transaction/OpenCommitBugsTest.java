@@ -8,6 +8,8 @@ import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreWriter;
@@ -28,11 +30,10 @@ class OpenCommitBugsTest {
     }
 
     @Test
-    void capturedLargeTransactionLeavesLittleWorkToItsCommit() throws Exception {
+    void capturedLargeTransactionLeavesLittleWorkToItsCommit() {
         client.run("CREATE TABLE notes (id int PRIMARY KEY)");
         client.run("CREATE PUBLICATION changes FOR TABLE notes");
-        client.queryOnWorker("SELECT pg_create_logical_replication_slot('changes', 'pgoutput')");
-        client.commit();
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "changes", 1, 0));
         client.execute("INSERT INTO notes SELECT generate_series(1, 20000)");
         long commitSeqno = client.commit();
 

@@ -11,7 +11,8 @@ class OversizedCommitTest {
         TestClient client = cluster.connect(1);
         client.run("CREATE TABLE events (name text PRIMARY KEY, sold int)");
         client.run("ALTER TABLE events ALTER sold SET (escrow = unchecked)");
-        client.run("INSERT INTO events SELECT repeat('x', 8000) || i, 0 FROM generate_series(1, 10) i");
+        client.run(
+                "INSERT INTO events SELECT string_agg(md5(i::text), ''), 0 FROM generate_series(0, 2499) i GROUP BY i / 250");
         long initialByteCount = cluster.getOrderedByteCount();
         client.execute("SELECT sold FROM events");
         client.run("""

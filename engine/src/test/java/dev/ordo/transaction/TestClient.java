@@ -15,8 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -111,11 +111,15 @@ final class TestClient extends SystemClient {
     QueryResult execute(String sql, Object... parameters) {
         QueryResult result = executeHeld(sql, parameters);
         transaction.markResultsReceived();
-        return result;
+        if (!result.isBuffered()) {
+            return result;
+        }
+        readRows(result);
+        return new QueryResult(result.getStatement(), result.getBuffered(), result.getBufferedBytes(), null);
     }
 
     /** Runs a query that waits for one ordered message on another thread, while this one runs the cluster. */
-    List<String> queryOnWorker(String query) throws InterruptedException, ExecutionException {
+    List<String> queryOnWorker(String query) throws Exception {
         execute("SELECT 1");
         PreparedSql statement = transaction.prepare(query, List.of(), ReadMode.BLOCKING);
         FutureTask<QueryResult> task =
@@ -123,7 +127,7 @@ final class TestClient extends SystemClient {
         Thread worker = Thread.ofPlatform().start(task);
         await().until(() -> task.isDone() || worker.getState() == Thread.State.WAITING);
         cluster.settle();
-        return readRows(task.get());
+        return readRows(task.get(1, TimeUnit.MINUTES));
     }
 
     CompletableFuture<Long> startCommit() {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** nextval returns no value twice in a transaction that creates or changes its sequence. */
@@ -48,6 +49,23 @@ class ChangedSequenceTest extends ServerFixture {
         values.addAll(client.queryRows(ending + "; " + NEXT));
 
         assertThat(values).hasSize(4).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000000, 30, 2", "10, 1000, 50"})
+    void drawsUnderANewLimitLeaveNoGap(int oldLimit, int newLimit, int drawCount) throws IOException {
+        client.queryRows("ALTER SEQUENCE tickets MAXVALUE " + oldLimit);
+        client.queryRows("BEGIN; ALTER SEQUENCE tickets MAXVALUE %d; %s FROM generate_series(1, %d); COMMIT"
+                .formatted(newLimit, NEXT, drawCount));
+
+        assertThat(client.queryRows(NEXT)).containsExactly(Integer.toString(drawCount + 1));
+    }
+
+    @Test
+    void undoneAlterationThatKeepsTheCounterTakesNoValueBack() throws IOException {
+        client.queryRows("BEGIN; SELECT setval('tickets', 100); SAVEPOINT s; ALTER SEQUENCE tickets CACHE 5");
+
+        assertThat(client.queryRows(NEXT + "; ROLLBACK TO s; " + NEXT)).containsExactly("101", "102");
     }
 
     @Test

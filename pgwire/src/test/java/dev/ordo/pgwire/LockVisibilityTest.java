@@ -48,6 +48,63 @@ class LockVisibilityTest extends ServerFixture {
         assertThat(otherClient.query("SELECT sold FROM seats")).contains(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id = 1", "id = 2 AND sold = 6 FOR UPDATE SKIP LOCKED"})
+    void holderSeesItsPredecessorInOwnWritesAndCandidates(String condition) throws IOException {
+        client.queryRows("INSERT INTO seats VALUES (2, 0)");
+        otherClient.queryRows("BEGIN; UPDATE seats SET sold = sold + 1 WHERE id = 1");
+        client.queryRows(SALE + "; UPDATE seats SET sold = 6 WHERE id = 2; COMMIT");
+
+        assertThat(otherClient.query("SELECT pg_advisory_xact_lock(1); SELECT sold FROM seats WHERE " + condition))
+                .contains("D:6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1",
+                "SET CONSTRAINTS ALL DEFERRED",
+                "SAVEPOINT s; SELECT 1; ROLLBACK TO s",
+                "DO $$ BEGIN RAISE NOTICE 'start'; END $$",
+                "SELECT set_tenant()"
+            })
+    void lockBeforeTheFirstReadPassesAMigration(String prefix) throws IOException {
+        client.queryRows(
+                "CREATE FUNCTION set_tenant() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.tenant', 'a', true) $$");
+        client.queryRows(SALE + "; CREATE SCHEMA sales");
+
+        assertThat(
+                        queryAfterWait(
+                                "BEGIN; " + prefix
+                                        + "; SELECT pg_advisory_xact_lock(1); SET LOCAL TimeZone = 'Asia/Tokyo'; SELECT sold FROM seats"))
+                .contains("D:5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT * FROM seats LEFT JOIN coupons c ON c.id = nullif(sold, 0)", "SELECT describe_seat()"})
+    void lockDoesNotPassAChangeOfATableWithoutReads(String query) throws IOException {
+        client.queryRows("""
+                CREATE TABLE coupons (id int PRIMARY KEY);
+                CREATE FUNCTION describe_seat() RETURNS text LANGUAGE sql AS 'SELECT s::text FROM (SELECT * FROM seats LEFT JOIN
+                coupons c ON c.id = nullif(sold, 0)) s'""");
+        otherClient.queryRows("BEGIN; " + query);
+        client.queryRows("SELECT pg_advisory_xact_lock(1); ALTER TABLE coupons ADD code int");
+
+        assertThat(otherClient.query("SELECT pg_advisory_xact_lock(1); " + query))
+                .contains("E:40001");
+    }
+
+    @Test
+    void restartRestoresCurrval() throws IOException {
+        otherClient.queryRows("CREATE SEQUENCE tickets; SELECT nextval('tickets')");
+        createFunction("PERFORM nextval('tickets') FROM seats WHERE sold = 0; PERFORM pg_advisory_xact_lock(key)");
+        client.queryRows(SALE);
+
+        assertThat(queryAfterWait("SELECT get_sold(1)")).contains("D:5");
+        assertThat(otherClient.queryRows("SELECT currval('tickets')")).containsExactly("1");
+    }
+
     @Test
     void holderWithAnOpenCursorReadsOnlyUnchangedRows() throws IOException {
         client.queryRows("INSERT INTO seats SELECT generate_series(2, 1500), 0");

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,21 @@ public final class SequenceBlocks {
         if (supply.sequence.generation() != sequence.generation()) {
             supply = new Supply(sequence); // The snapshot is outdated, and the reservation will say so.
         }
+        return takeValue(supply, mode);
+    }
+
+    /** Returns a blocking source of the values of committed, with blocks of its own that suit the range of changed too. */
+    public LongSupplier createSupply(Sequence committed, Sequence changed) {
+        Supply supply = new Supply(committed, Math.min(getMaxBlockSize(committed), getMaxBlockSize(changed)));
+        return () -> takeValue(supply, ReadMode.BLOCKING);
+    }
+
+    private static int getMaxBlockSize(Sequence sequence) {
+        double count = ((double) sequence.maxValue() - sequence.minValue()) / Math.abs((double) sequence.increment());
+        return Math.clamp((long) (count / MAX_RANGE_DIVISOR), 1, MAX_BLOCK_SIZE);
+    }
+
+    private static long takeValue(Supply supply, ReadMode mode) {
         while (true) {
             CompletableFuture<Submitter.Delivery> reservation;
             synchronized (supply) {
@@ -76,10 +92,12 @@ public final class SequenceBlocks {
         CompletableFuture<Submitter.Delivery> reservation;
 
         Supply(Sequence sequence) {
+            this(sequence, getMaxBlockSize(sequence));
+        }
+
+        Supply(Sequence sequence, int maxBlockSize) {
             this.sequence = sequence;
-            double valueCount =
-                    ((double) sequence.maxValue() - sequence.minValue()) / Math.abs((double) sequence.increment());
-            maxBlockSize = Math.clamp((long) (valueCount / MAX_RANGE_DIVISOR), 1, MAX_BLOCK_SIZE);
+            this.maxBlockSize = maxBlockSize;
             blockSize = Math.min(MIN_BLOCK_SIZE, maxBlockSize);
         }
 
