@@ -48,7 +48,7 @@ final class Committer {
         List<IndexBuild> indexBuilds =
                 transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
         PublicationRenames.checkRecordable(site, transaction);
-        site.heapLimit.checkTransactionSize(transaction);
+        site.heapLimit.checkTransactionSize(transaction, connection.client.getRoleName());
         List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()
                 ? encoder.createReplayableSteps(transaction, true)
                 : List.of(CommitEncoder.createPlainStep(transaction));

@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.CapturedTables;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class HeapLimit {
     private static final int HEAP_DIVISOR = 3;
     private static final int CATALOG_HEAP_DIVISOR = 6;
+
+    /** Lets an administrator change roles and privileges in a full catalog. */
+    private static final long MAX_ADMINISTRATIVE_GROWTH_BYTES = 2 << 10;
 
     /** The commits that a site has in flight can share one entry, which is applied in one step. */
     private static final int IN_FLIGHT_HEAP_DIVISOR = 2;
@@ -51,7 +55,7 @@ final class HeapLimit {
      * Raises 54000 if transaction is too large, and 53200 if it is too large beside the other commits in flight.
      * Otherwise it counts as in flight until {@link #releaseCommit}. It may read the disk.
      */
-    void checkTransactionSize(RecordingTransaction transaction) {
+    void checkTransactionSize(RecordingTransaction transaction, String roleName) {
         releaseCommit(transaction);
         Catalog oldCatalog = transaction.loadCommittedCatalog();
         Catalog newCatalog = transaction.hasStructuralWrites() ? site.catalogStore.load(transaction) : oldCatalog;
@@ -65,7 +69,9 @@ final class HeapLimit {
         try (Snapshot state = site.store.acquireSnapshot()) {
             heap = HeapSizeTable.findSmallestHeap(state);
         }
-        if (newCatalog.estimateHeapBytes() > oldCatalog.estimateHeapBytes()) {
+        Role role = oldCatalog.findRole(roleName);
+        long uncheckedBytes = role != null && role.isSuperuser() ? MAX_ADMINISTRATIVE_GROWTH_BYTES : 0;
+        if (newCatalog.estimateHeapBytes() > oldCatalog.estimateHeapBytes() + uncheckedBytes) {
             throwIfPresent(heap.findRefusal(
                     "catalogBytes", newCatalog.estimateHeapBytes(), CATALOG_HEAP_DIVISOR, "Drop unused objects"));
         }

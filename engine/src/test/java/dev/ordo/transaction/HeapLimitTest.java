@@ -101,6 +101,8 @@ class HeapLimitTest {
 
         cluster.apply(new Message.DeclareHeap(600_000));
         client.run("DROP FUNCTION second");
+        client.run("CREATE ROLE clerk LOGIN");
+        client.run("ALTER ROLE clerk NOLOGIN");
     }
 
     @Test

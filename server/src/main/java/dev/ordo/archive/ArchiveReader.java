@@ -1,6 +1,8 @@
 package dev.ordo.archive;
 
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,14 @@ final class ArchiveReader implements Closeable {
     private @Nullable IOException lastError;
 
     ArchiveReader(List<Path> directories, long firstSeqno) throws IOException {
+        this(directories, firstSeqno, null);
+    }
+
+    /** Reads the cluster with clusterId or, if that is null, the first that has a segment at firstSeqno. */
+    ArchiveReader(List<Path> directories, long firstSeqno, @Nullable UUID clusterId) throws IOException {
+        if (clusterId != null) {
+            clusterIds.add(clusterId);
+        }
         List<SegmentHead> heads = new ArrayList<>();
         for (Path directory : directories) {
             heads.addAll(SegmentHead.listHeads(directory, error -> lastError = error));
@@ -50,6 +61,38 @@ final class ArchiveReader implements Closeable {
         heads.stream()
                 .filter(head -> history.containsEntry(head.generation(), head.seqno()))
                 .forEach(segments::add);
+    }
+
+    /** Returns the cluster whose archived entries continue state, or null if there is none or no choice. */
+    static @Nullable UUID findClusterId(List<Path> directories, OrderState state) throws IOException {
+        Set<UUID> candidateIds = new TreeSet<>();
+        for (Path directory : directories) {
+            SegmentHead.listHeads(directory, _ -> {}).forEach(head -> candidateIds.add(head.clusterId()));
+        }
+        if (candidateIds.size() > 1) {
+            for (UUID clusterId : candidateIds) {
+                try (ArchiveReader reader = new ArchiveReader(directories, state.getSeqno() + 1, clusterId)) {
+                    if (reader.continuesState(state.copy())) {
+                        return clusterId;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Advances state to the first payload, whose view, incarnation and counter fit only its own cluster's state. */
+    private boolean continuesState(OrderState state) {
+        try {
+            Entry entry;
+            do {
+                entry = readEntry(state.getSeqno() + 1);
+                state.apply(entry);
+            } while (!(entry.body() instanceof Payload));
+            return true;
+        } catch (IOException | AssertionError _) {
+            return false;
+        }
     }
 
     /** Returns the entry at seqno, which must not be below that of an earlier call. */

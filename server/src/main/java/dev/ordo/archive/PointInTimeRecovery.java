@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Applies archived entries to a copy of a backup, and checks the result against the state digests in the sites' leases. */
 public final class PointInTimeRecovery {
@@ -38,13 +40,14 @@ public final class PointInTimeRecovery {
             throw new IOException("the target precedes %s; use an earlier backup"
                     .formatted(base.getSummary().format()));
         }
+        UUID clusterId = ArchiveReader.findClusterId(archiveDirectories, base.readOrderState());
         long lastSeqno = switch (target) {
             case RecoveryTarget.AtSeqno(long seqno) -> seqno;
             case RecoveryTarget.AtTime(Instant time) ->
-                findFirstSeqnoAfter(time, archiveDirectories, base.getSummary().seqno() + 1) - 1;
+                findFirstSeqnoAfter(time, archiveDirectories, base.getSummary().seqno() + 1, clusterId) - 1;
         };
         try (ArchiveReader archive =
-                new ArchiveReader(archiveDirectories, base.getSummary().seqno() + 1)) {
+                new ArchiveReader(archiveDirectories, base.getSummary().seqno() + 1, clusterId)) {
             return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), storeDirectory -> {
                 base.copyStore(storeDirectory, true);
                 PointInTimeRecovery recovery = new PointInTimeRecovery(archive);
@@ -54,10 +57,10 @@ public final class PointInTimeRecovery {
         }
     }
 
-    private static long findFirstSeqnoAfter(Instant time, List<Path> archiveDirectories, long firstSeqno)
-            throws IOException {
+    private static long findFirstSeqnoAfter(
+            Instant time, List<Path> archiveDirectories, long firstSeqno, @Nullable UUID clusterId) throws IOException {
         TimeSearch search = new TimeSearch(time);
-        try (ArchiveReader archive = new ArchiveReader(archiveDirectories, firstSeqno)) {
+        try (ArchiveReader archive = new ArchiveReader(archiveDirectories, firstSeqno, clusterId)) {
             long foundSeqno = 0;
             for (long seqno = firstSeqno; foundSeqno == 0; seqno++) {
                 foundSeqno = search.addEntry(new DecodedEntry(archive.readEntry(seqno)));

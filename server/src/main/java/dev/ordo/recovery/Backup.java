@@ -3,6 +3,7 @@ package dev.ordo.recovery;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.broadcast.OrderState;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ClusterInitializer;
@@ -124,6 +125,10 @@ public final class Backup {
         Backup backup = new Backup(directory, JSON.treeToValue(content, Manifest.class));
         backup.verifyFiles(Runtime.getRuntime().availableProcessors());
         return backup;
+    }
+
+    public OrderState readOrderState() {
+        return Recovery.readStoredOrderState(directory.resolve(STORE_DIRECTORY));
     }
 
     public Summary getSummary() {

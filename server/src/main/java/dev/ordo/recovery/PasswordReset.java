@@ -3,6 +3,7 @@ package dev.ordo.recovery;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.ordo.log.CorruptionException;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.ConfigurationException;
 import dev.ordo.server.config.SiteConfiguration;
@@ -18,6 +19,7 @@ import dev.ordo.transaction.TransactionOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,9 +52,35 @@ public final class PasswordReset {
         Path file = configuration
                 .getDataDirectory()
                 .resolve("password-reset_" + Hashing.sha256().hashString(userName, StandardCharsets.UTF_8));
+        Path sharedFile = file.resolveSibling("password-reset");
+        for (Path olderFile : List.of(sharedFile, getClaimedFile(sharedFile), getClaimedFile(file))) {
+            try {
+                if (readFields(olderFile)[1].equals(userName)) {
+                    Files.deleteIfExists(olderFile);
+                }
+            } catch (CorruptionException _) {
+                // The file does not exist, or holds no request.
+            }
+        }
         StateFile.writePortable(
                 file, (ScramVerifier.create(password).format() + " " + userName).getBytes(StandardCharsets.UTF_8));
         Files.setOwner(file, Files.getOwner(configuration.getDataDirectory()));
+        try {
+            Files.createLink(sharedFile, file); // A running site of an earlier release reads only that name.
+        } catch (FileSystemException _) {
+            return; // Another user's request is pending, or the site has claimed this one.
+        }
+        Files.deleteIfExists(file);
+        StateFile.syncPath(configuration.getDataDirectory());
+    }
+
+    /** Returns the verifier and the user name of the request in file. */
+    private static String[] readFields(Path file) throws IOException {
+        return new String(StateFile.read(file).bytes(), StandardCharsets.UTF_8).split(" ", 2);
+    }
+
+    private static Path getClaimedFile(Path requestFile) {
+        return requestFile.resolveSibling(requestFile.getFileName() + CLAIMED_SUFFIX);
     }
 
     /** Calls {@link #applyPendingRequest} on a new thread, until the result is closed. */
@@ -83,7 +111,6 @@ public final class PasswordReset {
                 .getDataDirectory()
                 .toFile()
                 .list((_, name) -> FILE_NAME.matcher(name).matches());
-        // The one file of earlier releases sorts first.
         for (String name : ImmutableSortedSet.copyOf(Objects.requireNonNullElse(names, new String[0]))) {
             applyRequest(
                     configuration, engine, configuration.getDataDirectory().resolve(name.replace(CLAIMED_SUFFIX, "")));
@@ -93,21 +120,22 @@ public final class PasswordReset {
     /** Renames requestFile first, so that a newer request of its user, written meanwhile, is not deleted with it. */
     private static void applyRequest(SiteConfiguration configuration, Engine engine, Path requestFile)
             throws InterruptedException {
-        Path file = requestFile.resolveSibling(requestFile.getFileName() + CLAIMED_SUFFIX);
+        Path file = getClaimedFile(requestFile);
         try {
-            if (Files.exists(requestFile)) {
+            if (!Files.exists(file)) {
+                if (!Files.exists(requestFile)) {
+                    return;
+                }
                 StoreDirectories.moveDurably(requestFile, file);
-            } else if (!Files.exists(file)) {
-                return;
             }
-            String[] fields = new String(StateFile.read(file).bytes(), StandardCharsets.UTF_8).split(" ", 2);
+            String[] fields = readFields(file);
             if (engine.getCatalog().findRole(fields[1]) == null) {
                 LOG.error("Cannot reset the password: user {} does not exist", Identifiers.quote(fields[1]));
             } else {
                 commitVerifier(engine, fields[1], fields[0]);
                 LOG.warn("The password of user {} was reset through file={}", Identifiers.quote(fields[1]), file);
             }
-            Files.delete(file);
+            Files.deleteIfExists(file);
             StateFile.syncPath(configuration.getDataDirectory());
         } catch (IOException | ExecutionException | SqlException e) {
             LOG.warn("Cannot apply the password reset in file={}: {}", file, e.getMessage());

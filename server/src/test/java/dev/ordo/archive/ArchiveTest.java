@@ -137,7 +137,7 @@ class ArchiveTest {
 
     /** Three sites send leases in turn, one every 50 ms, and the clock of site 1 is an hour ahead. */
     @Test
-    void fastClockDoesNotEndARecoveryEarly() throws IOException {
+    void recoveryIgnoresAFastClockAndAnotherCluster() throws IOException {
         Configuration configuration = new Configuration(
                 1,
                 IntStream.rangeClosed(1, 3)
@@ -174,6 +174,14 @@ class ArchiveTest {
             digest = decoded.getStateDigest();
         }
         writeSegment(1, entries);
+
+        // A restored cluster shares the archive, and its file starts earlier.
+        UUID otherId = new UUID(0, 1);
+        Files.write(
+                ArchiveSegment.resolveIn(Files.createDirectories(getArchive().resolve(otherId + "/site-1")), 1)
+                        .file(),
+                Bytes.concat(
+                        ArchiveSegment.encodeHeader(otherId), ArchiveSegment.encodeEntries(createEntries(1, 300, 0))));
 
         Backup recovered = PointInTimeRecovery.recoverBackup(
                 base,

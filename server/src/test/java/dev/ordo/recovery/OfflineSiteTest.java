@@ -122,6 +122,9 @@ class OfflineSiteTest {
         PasswordReset.writeRequest(configuration, "ann", "replaced");
         PasswordReset.writeRequest(configuration, "ann", "new");
         PasswordReset.writeRequest(configuration, "bob", "new");
+        assertThat(configuration.getDataDirectory().resolve("password-reset"))
+                .as("the file that earlier releases read")
+                .exists();
         sites.startAll();
         String url = "jdbc:postgresql://127.0.0.1:%d/ordo"
                 .formatted(configuration.getLocalSite().clientPort());
