@@ -1,7 +1,7 @@
 package dev.ordo.replica;
 
-import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Payload;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.statemachine.ReplicaHeader;
@@ -154,9 +154,9 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
                     throw new IOException("a payload has no replica header");
                 }
                 if (submit.payload().length > Payload.MAX_DATA_BYTES) {
-throw new IOException("a payload is too large: length=" + submit.payload().length);
-}
-router.refreshRoute(header.replicaId(), channel);
+                    throw new IOException("a payload is too large: length=" + submit.payload().length);
+                }
+                router.refreshRoute(header.replicaId(), channel);
                 cluster.submit(submit.payload());
             } else {
                 throw new IOException("unexpected " + message.getClass().getSimpleName());
