@@ -5,7 +5,6 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.DateOrder;
-import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.IntervalStyle;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
@@ -13,10 +12,8 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Transaction;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The context in which a session decodes parameters and encodes results. */
@@ -25,31 +22,26 @@ final class SessionValueContext implements ValueContext {
     private static final int MAX_IMPLIED_DIGITS = 400;
 
     private final SessionContext context;
-    private final Supplier<@Nullable Transaction> writingTransaction;
-
-    private final Supplier<Catalog> catalog;
+    private final TransactionBlock block;
     private final boolean isForFile;
 
-    /** @param writingTransaction gives the open transaction if it has written, and so may have its own catalog */
-    SessionValueContext(
-            SessionContext context, Supplier<@Nullable Transaction> writingTransaction, Supplier<Catalog> catalog) {
-        this(context, writingTransaction, catalog, false);
+    /** The value of {@code now()} for COPY data, which may span several transactions. */
+    private final long fileTimestamp;
+
+    SessionValueContext(SessionContext context, TransactionBlock block) {
+        this(context, block, false);
     }
 
-    private SessionValueContext(
-            SessionContext context,
-            Supplier<@Nullable Transaction> writingTransaction,
-            Supplier<Catalog> catalog,
-            boolean isForFile) {
+    private SessionValueContext(SessionContext context, TransactionBlock block, boolean isForFile) {
         this.context = context;
-        this.writingTransaction = writingTransaction;
-        this.catalog = catalog;
+        this.block = block;
         this.isForFile = isForFile;
+        this.fileTimestamp = isForFile ? block.getTransaction().getTimestamp() : 0;
     }
 
     /** Returns the context for COPY data, which assumes no date order that the session has not set. */
     SessionValueContext createFileContext() {
-        return new SessionValueContext(context, writingTransaction, catalog, true);
+        return new SessionValueContext(context, block, true);
     }
 
     @Override
@@ -80,12 +72,12 @@ final class SessionValueContext implements ValueContext {
 
     @Override
     public long getTransactionTimestamp() {
-        return DateTimes.fromInstant(Instant.now());
+        return isForFile ? fileTimestamp : block.getTransaction().getTimestamp();
     }
 
     @Override
     public long resolveObjectOid(SqlType type, String name) {
-        Transaction transaction = writingTransaction.get();
+        Transaction transaction = block.findWritingTransaction();
         return transaction == null
                 ? getCommittedNames().resolveOid(type, name)
                 : lookUp(transaction, names -> names.resolveObjectOid(type, name));
@@ -93,7 +85,7 @@ final class SessionValueContext implements ValueContext {
 
     @Override
     public @Nullable String findObjectName(SqlType type, long oid) {
-        Transaction transaction = writingTransaction.get();
+        Transaction transaction = block.findWritingTransaction();
         return transaction == null
                 ? getCommittedNames().findName(type, oid)
                 : this.<@Nullable String>lookUp(transaction, names -> names.findObjectName(type, oid));
@@ -113,7 +105,7 @@ final class SessionValueContext implements ValueContext {
         if (type.scalarType().kind() != TypeKind.ENUM) {
             return type;
         }
-        SqlType current = catalog.get().findType(type.scalarType().oid());
+        SqlType current = block.getCatalog().findType(type.scalarType().oid());
         if (current == null || current.kind() != TypeKind.ENUM) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT, "type \"%s\" does not exist".formatted(type.displayName()));

@@ -97,7 +97,7 @@ final class TransactionBlock {
         this.objects = objects;
         this.connection = context.engine.openConnection(context);
         this.heldResults = new HeldResults(context.writer);
-        this.valueContext = new SessionValueContext(context, this::findWritingTransaction, this::getCatalog);
+        this.valueContext = new SessionValueContext(context, this);
     }
 
     State getState() {

@@ -412,6 +412,11 @@ public final class Transaction {
         return context.isRepeatable();
     }
 
+    /** Returns the value of {@code now()}. */
+    public long getTimestamp() {
+        return context.getTransactionTimestamp();
+    }
+
     /** Sets the value of {@code now()}, for a transaction that continues a block. */
     public void inheritTimestamp(long transactionTimestamp) {
         context.setTransactionTimestamp(transactionTimestamp);

@@ -15,6 +15,14 @@ class TransactionSettingsTest extends ServerFixture {
     }
 
     @Test
+    void inputOfNowIsTheTimeOfTheTransaction() throws IOException {
+        client.queryRows("BEGIN; CREATE TABLE events (created_at timestamptz)");
+        client.pipeline("INSERT INTO events VALUES ($1)", "now").sync();
+        client.add('Q', "COPY events FROM STDIN").copyData("now\n").add('c').readUntilReady();
+        assertThat(client.queryRows("SELECT created_at = now() FROM events")).containsExactly("t", "t");
+    }
+
+    @Test
     void releaseRestoresTheAccessMode() throws IOException {
         client.queryRows("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; TABLE seats; RELEASE s");
         assertThat(client.query("UPDATE seats SET sold = 1; COMMIT")).containsExactly("C:UPDATE 1", "C:COMMIT", "Z:I");
