@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogEditor;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Definitions as release 0.1.0 has stored them. */
 class EarlierDefinitionsTest {
+    private static final String LOCAL_TIME = "departs_at AT TIME ZONE 'MSK'";
+
     private final TestDatabase database = new TestDatabase();
 
     private <T extends CatalogObject> void editObject(Class<T> kind, UnaryOperator<T> edit) {
@@ -33,18 +36,33 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT * FROM seats")).containsExactly("7");
     }
 
-    @Test
-    void indexOnMskIsUsedOnlyOnceItIsRebuilt() {
-        String localTime = "departs_at AT TIME ZONE 'MSK'";
-        String query = "SELECT id FROM trips WHERE " + localTime + " = '2013-06-01 16:00'";
+    /** Creates a trip, and an index on LOCAL_TIME whose entry has the offset UTC+3. */
+    private void createOutdatedIndex() {
         database.executeScript("""
                 CREATE TABLE trips (id int PRIMARY KEY, departs_at timestamptz);
-                CREATE INDEX ON trips ((departs_at AT TIME ZONE 'UTC-3'));
+                CREATE UNIQUE INDEX ON trips ((departs_at AT TIME ZONE 'UTC-3'));
                 INSERT INTO trips VALUES (1, '2013-06-01 12:00+00')""");
-        editObject(Table.class, table -> table.mapExpressions(_ -> Parser.parseExpression(localTime)));
+        editObject(Table.class, table -> table.mapExpressions(_ -> Parser.parseExpression(LOCAL_TIME)));
+    }
+
+    @Test
+    void uniqueIndexOnMskRefusesDuplicates() {
+        createOutdatedIndex();
+
+        List<String> insertedIds =
+                database.query("INSERT INTO trips SELECT 2, departs_at FROM trips ON CONFLICT DO NOTHING RETURNING id");
+
+        ExpectedFailure.assertStillFails(
+                "Expecting empty", () -> assertThat(insertedIds).isEmpty());
+    }
+
+    @Test
+    void indexOnMskIsUsedOnlyOnceItIsRebuilt() {
+        createOutdatedIndex();
+        String query = "SELECT id FROM trips WHERE " + LOCAL_TIME + " = '2013-06-01 16:00'";
 
         assertThat(database.query(query)).containsExactly("1");
-        database.execute("CREATE INDEX rebuilt ON trips ((" + localTime + "))");
+        database.execute("CREATE INDEX rebuilt ON trips ((" + LOCAL_TIME + "))");
         assertThat(database.query("EXPLAIN " + query)).anyMatch(line -> line.contains("rebuilt"));
     }
 }
