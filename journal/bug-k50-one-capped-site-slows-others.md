@@ -1,0 +1,15 @@
+# One site with capped links causes errors at the others
+
+Status: open
+
+Found by the independent test of recorded shortfalls at 13a8d40.
+
+Symptom: other sites answer after more than 1 s, or with errors.
+
+Cause: not known.
+
+Fix: none yet.
+
+Failed attempts: none.
+
+Test: none. It shows only on busy cores, and the simulation has no model of CPU time.
