@@ -97,7 +97,7 @@ public final class Broadcast {
         follower = new Follower(site, peers, log, disk, pool, election);
         stability = new Stability(site, peers, log, disk, election, outbox);
         rejoining = new Rejoining(site, peers, log, disk, election, recoveredLog);
-        forks = new ForkDetector(site, log, election, delivery);
+        forks = new ForkDetector(site, log, election, delivery, recoveredLog);
         repair = new LogRepair(site, peers, log, disk, election, delivery);
         logServer = new LogServer(site, peers, log, disk, pool, election);
         placement = new Placement(site, peers, log, disk, election, sequencer);
@@ -254,7 +254,8 @@ public final class Broadcast {
         long delayNanos = follower.flush();
         announceConfiguration();
         if (site.getNowNanos() >= nextTimerNanos) {
-            nextTimerNanos = site.getNowNanos() + site.failureTimeoutNanos / TIMER_RUNS_PER_TIMEOUT;
+            nextTimerNanos = site.getNowNanos()
+                    + Math.min(site.failureTimeoutNanos / TIMER_RUNS_PER_TIMEOUT, heartbeats.getIntervalNanos());
             runTimers();
         }
         if (election.flush()) {

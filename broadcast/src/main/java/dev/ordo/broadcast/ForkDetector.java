@@ -27,9 +27,14 @@ final class ForkDetector {
     /** A stable position at or after this incarnation's {@link Rejoin} entry. */
     private @Nullable LogPosition admissionPosition;
 
+    /** Whether no run on this disk is the last in its log. If it is suspect too, it has never elected itself. */
+    private final boolean isStateCopied;
+
     private @Nullable String localForkReason;
 
-    ForkDetector(LocalSite site, ReplicatedLog log, Election election, Delivery delivery) {
+    ForkDetector(LocalSite site, ReplicatedLog log, Election election, Delivery delivery, RecoveredLog recovered) {
+        this.isStateCopied = recovered.pastIncarnations != null
+                && !recovered.pastIncarnations.contains(log.getLastState().getIncarnation(site.id));
         this.site = site;
         this.log = log;
         this.election = election;
@@ -177,7 +182,9 @@ final class ForkDetector {
     }
 
     private boolean isSoleVoter() {
-        return !delivery.awaitsState() && log.getVoterSet() == SiteSet.of(site.id);
+        return !delivery.awaitsState()
+                && log.getVoterSet() == SiteSet.of(site.id)
+                && !(isStateCopied && election.getVote().isSuspect());
     }
 
     private long getStableConfigurationVersion() {

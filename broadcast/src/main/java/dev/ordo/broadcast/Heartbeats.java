@@ -145,7 +145,7 @@ final class Heartbeats {
     }
 
     /** Returns the interval that the site with the shortest failure timeout expects. */
-    private long getIntervalNanos() {
+    long getIntervalNanos() {
         long failureTimeoutNanos = site.failureTimeoutNanos;
         for (Peer peer : peers.getAll()) {
             if (peer.isAlive()) {

@@ -7,6 +7,7 @@ import dev.ordo.log.SegmentedLog;
 import dev.ordo.log.StateFile;
 import dev.ordo.server.config.DataDirectory;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.sql.type.ValueContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ final class CleanStopFile {
 
     private final Path file;
     private final DataDirectory directory;
+    private volatile boolean isEnabled;
 
     CleanStopFile(SiteConfiguration configuration, DataDirectory directory) {
         this.file = LastRunFile.resolveFile(configuration, "clean-stop");
@@ -51,8 +53,18 @@ final class CleanStopFile {
         }
     }
 
+    /** Below the corrected cluster version, a release can run next that would leave the file in place. */
+    void handleClusterVersion(int clusterVersion) {
+        if (!isEnabled && clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            isEnabled = true;
+        }
+    }
+
     /** The log and the watermark must be closed. */
     void recordStop() {
+        if (!isEnabled) {
+            return;
+        }
         try {
             StateFile.write(file, computeFingerprint());
         } catch (IOException exception) {

@@ -197,6 +197,7 @@ final class Site implements Node, SiteMonitor.Source {
                     watermark.recordApplied(entries.getLast());
                     cluster.handlePublished(entries);
                     appliedLog.appendEntries(entries);
+                    cleanStop.handleClusterVersion(engine.getClusterVersion());
                     if (protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE) {
                         lastRun.discardEvidence();
                     }

@@ -290,7 +290,7 @@ class SiteFaultTest {
         sites.startAll();
         sites.stopSite(3);
         executeWithRetries(1, "INSERT INTO seats VALUES (1)");
-        execute(1, "BEGIN; INSERT INTO seats VALUES (2); COMMIT;".repeat(1000));
+        executeWithRetries(1, "BEGIN; INSERT INTO seats VALUES (2); COMMIT;".repeat(1000));
         long seqno = getStatus(1).appliedSeqno();
         waitUntil(() -> getStatus(64).appliedSeqno() >= seqno);
         sites.stopSite(1);

@@ -43,6 +43,10 @@ class StoredFormatTest {
                 assertThat(queryText(statement, "SELECT has_table_privilege('clerk', 'booking', 'INSERT')"))
                         .isEqualTo("t");
             }
+            sites.stopSite(1);
+            assertThat(directory.resolve("site-1"))
+                    .as("a release that would leave the file outdated can still run")
+                    .isDirectoryNotContaining("glob:**.clean-stop-*");
         }
     }
 

@@ -48,6 +48,19 @@ class ForkScenarioTest {
         assertThatSite1Yields(scenario, createForkedDisk(3, 0));
     }
 
+    @Test
+    void catchesUpFromCopiedCheckpointInWhichItIsOnlyVoter() {
+        Scenario scenario = Scenario.start(1);
+        SimulatedDisk disk = new SimulatedDisk();
+        disk.checkpoint = scenario.cluster.findProcess(1).replica.createCheckpoint();
+        disk.reset(disk.checkpoint.getOrderState());
+        growToThreeSites(scenario);
+        scenario.cluster.kill(1);
+        scenario.loop.runFor(3 * SECOND);
+        scenario.cluster.getSite(1).disk = disk;
+        scenario.measureWorstLatencyMillis(() -> scenario.cluster.start(1), 6 * SECOND, 1, 2, 3);
+    }
+
     private static void assertThatSite1Yields(Scenario scenario, SimulatedDisk disk) {
         scenario.cluster.kill(1);
         scenario.loop.runFor(3 * SECOND);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Sites whose clocks or timeouts differ from the others', or whose payloads arrive late. */
 class TimingScenarioTest {
     @ParameterizedTest
-    @CsvSource({"400, 5000", "400, 3000", "5000, 400"})
+    @CsvSource({"400, 5000", "400, 3000", "400, 20000", "5000, 400"})
     void changesFailureTimeoutByRollingRestart(int oldMillis, int newMillis) {
         Scenario scenario = Scenario.start(1, ClusterOptions.createDefault(3).withSettings(createSettings(oldMillis)));
         for (int siteId = 3; siteId >= 1; siteId--) {

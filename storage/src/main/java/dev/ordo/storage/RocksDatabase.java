@@ -106,7 +106,7 @@ final class RocksDatabase implements AutoCloseable {
             checkFormatVersion(access);
             models.loadModels(db, getMetadataFamily());
             savedModelCount = models.getCount();
-        } catch (RocksDBException | IOException e) {
+        } catch (RocksDBException | IOException | StorageException e) {
             close();
             throw createFailure("open", e);
         }

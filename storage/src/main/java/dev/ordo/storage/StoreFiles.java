@@ -1,11 +1,13 @@
 package dev.ordo.storage;
 
 import com.google.common.io.Files;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -93,11 +95,20 @@ public final class StoreFiles {
         long sizeBytes = 0;
         for (int index = 0; index < files.length; index += stride) {
             // The frame follows the block's uncompressed length.
-            byte[] header =
-                    Files.asByteSource(files[index]).slice(0, Long.BYTES).read();
+            byte[] header = readHeader(files[index].toPath());
             sizeBytes += Bytes.indexOf(header, ZSTD_MAGIC_NUMBER) > 0 ? stride * files[index].length() : 0;
         }
         return sizeBytes;
+    }
+
+    private static byte[] readHeader(Path file) throws IOException {
+        try (InputStream input = MoreFiles.asByteSource(file).openStream()) {
+            try {
+                return input.readNBytes(Long.BYTES);
+            } catch (IOException e) {
+                throw StorageException.createReadError(file, 0, e.toString());
+            }
+        }
     }
 
     private static File[] listTableFiles(Path directory) {
