@@ -10,6 +10,6 @@ Cause: not known.
 
 Fix: none yet.
 
-Failed attempts: none.
+Failed attempts: in the simulation, a cap of 0.5 Mbit/s at any follower delays no other site beyond 0.2 s.
 
 Test: none. It shows only on busy cores, and the simulation has no model of CPU time.

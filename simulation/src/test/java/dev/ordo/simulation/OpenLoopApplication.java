@@ -13,8 +13,10 @@ import dev.ordo.transaction.ReadConsistency;
 import dev.ordo.transaction.SystemClient;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.TransactionOptions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -57,6 +59,53 @@ final class OpenLoopApplication implements Application {
                     process,
                     50 * MILLISECOND,
                     () -> execute(process, connection, "SELECT id FROM load WHERE id = 1", readAnswers::add));
+        }
+    }
+
+    /** Adds updates that each wait for one of their site's connectionCount connections. An answer's wait includes that. */
+    void addPooledLoad(int updatesPerSecondPerSite, int valueBytes, int connectionCount) {
+        for (SiteProcess process : cluster.getProcesses()) {
+            ConnectionPool pool = new ConnectionPool(process, valueBytes, connectionCount);
+            repeat(process, SECOND / updatesPerSecondPerSite, () -> {
+                pool.arrivalNanos.add(loop.getNowNanos());
+                pool.startNextUpdate();
+            });
+        }
+    }
+
+    private final class ConnectionPool {
+        final Deque<Long> arrivalNanos = new ArrayDeque<>();
+        private final SiteProcess process;
+        private final Connection connection;
+        private final int valueBytes;
+        private int idleCount;
+
+        ConnectionPool(SiteProcess process, int valueBytes, int connectionCount) {
+            this.process = process;
+            this.connection = connect(process);
+            this.valueBytes = valueBytes;
+            this.idleCount = connectionCount;
+        }
+
+        void startNextUpdate() {
+            if (idleCount == 0 || arrivalNanos.isEmpty()) {
+                return;
+            }
+            idleCount--;
+            long requestNanos = arrivalNanos.remove();
+            byte[] value = new byte[valueBytes];
+            loop.random.nextBytes(value);
+            execute(
+                    process,
+                    connection,
+                    "UPDATE load SET total = total + length($1) WHERE id = " + process.site.id,
+                    answer -> {
+                        updateAnswers.add(
+                                new Answer(answer.siteId(), requestNanos, answer.replyNanos(), answer.sqlState()));
+                        idleCount++;
+                        process.schedule(0, this::startNextUpdate);
+                    },
+                    value);
         }
     }
 

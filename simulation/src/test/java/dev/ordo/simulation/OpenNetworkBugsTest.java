@@ -73,6 +73,21 @@ class OpenNetworkBugsTest {
     }
 
     @Test
+    void refusesTheExcessOfAConnectionPoolOnSlightlySlowLinks() {
+        application.startLoad(1, 10);
+        application.addPooledLoad(200, 1900, 48);
+        runWithLinksOf(0, 3);
+        runWithLinksOf(3, 30);
+        long maxWaitNanos = application.updateAnswers.stream()
+                .mapToLong(Answer::getWaitNanos)
+                .max()
+                .orElseThrow();
+        assertStillFails(
+                "maxWaitNanos",
+                () -> assertThat(maxWaitNanos).as("maxWaitNanos").isLessThan(3 * SECOND));
+    }
+
+    @Test
     void commitsThreeLinksFromTheSequencer() {
         application.startLoad(10, 100);
         int sequencerId = cluster.findSequencerId();
