@@ -87,7 +87,7 @@ final class BoundQueries {
         PreparedSql query = requireNonNull(portal.statement.sql());
         try {
             if (query.isReadOnly() && LockingCursors.hasLockingClause(query)) {
-                LockingCursors.openCursor(portal, block.beginStatement(), mode);
+                LockingCursors.openCursor(portal, block.beginStatement(), true, mode);
                 block.markResultsReceived();
                 query.checkColumns(requireNonNull(portal.columns));
             } else {

@@ -288,6 +288,11 @@ final class CopyLoad {
         if (!partInserter.canBeStaged() || context.engine.getClusterVersion() < StagedLoads.MIN_CLUSTER_VERSION) {
             return false;
         }
+        if (isInBlock
+                && block.getCatalog().getTable(partInserter.getTableOid()).indexes().stream()
+                        .anyMatch(sqlContext.getDeferredConstraints()::isDeferred)) {
+            return false; // Each part would check the key, whose duplicates the block may still remove.
+        }
         blockTimestamp = sqlContext.getTransactionTimestamp();
         stagedLoadOid = context.engine
                 .getSqlEngine()

@@ -20,12 +20,19 @@ final class LockingCursors {
                 && !query.locking().isEmpty();
     }
 
-    /** Starts the query of cursor, with the versions of the locked rows as a hidden last column. */
-    static void openCursor(Portal cursor, Transaction transaction, ReadMode mode) {
+    /**
+     * Starts the query of cursor, with the versions of the locked rows as a hidden last column.
+     *
+     * @param defersLimit whether a query with LIMIT or OFFSET counts its rows only when they are fetched
+     */
+    static void openCursor(Portal cursor, Transaction transaction, boolean defersLimit, ReadMode mode) {
         PreparedSql query = requireNonNull(cursor.statement.sql());
         PreparedSql declaration =
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
-        QueryResult result = transaction.execute(declaration, cursor.parameters, true, mode);
+        Query syntax = (Query) query.getStatement();
+        QueryResult result = defersLimit && (syntax.limit() != null || syntax.offset() != null)
+                ? transaction.declareVolatileCursor(declaration, cursor.parameters, true, mode)
+                : transaction.execute(declaration, cursor.parameters, true, mode);
         cursor.setResult(result);
         cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
         cursor.lockingTransaction = transaction;

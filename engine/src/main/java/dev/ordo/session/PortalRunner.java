@@ -171,7 +171,7 @@ final class PortalRunner {
                 && (!result.isBuffered() || result.getRowCount() > maxRowCount)
                 && block.getTransaction().isLastStatementRepeatable()) {
             result.close();
-            LockingCursors.openCursor(portal, block.getTransaction(), mode);
+            LockingCursors.openCursor(portal, block.getTransaction(), false, mode);
         }
         if (isDescribed && portal.allowsNewColumns && !result.getColumns().equals(sql.getColumns())) {
             writer.replace(portal.descriptionStart, responseStart, () -> {

@@ -23,7 +23,9 @@ final class ScramExchange {
             Pattern.compile("((n|y|p=tls-server-end-point),,)(n=[^,]*,r=([\\x21-\\x2b\\x2d-\\x7e]+)(?:,.*)?)");
     private static final Pattern CLIENT_FINAL = Pattern.compile("(c=([^,]+),r=([^,]+)(?:,.*)?),p=([^,]+)");
     private static final int KEY_BYTES = 32;
-    private static final int NONCE_LENGTH = 24;
+    /** Its Base64 has no "=", which asyncpg would take for the start of an attribute. */
+    private static final int NONCE_BYTES = 18;
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final ScramVerifier verifier;
@@ -91,7 +93,7 @@ final class ScramExchange {
             System.arraycopy(channelBindingData, 0, binding, headerLength, channelBindingData.length);
         }
         expectedChannelBinding = Base64.getEncoder().encodeToString(binding);
-        nonce = fields.group(4) + ScramFunctions.nonce(NONCE_LENGTH, RANDOM);
+        nonce = fields.group(4) + Base64.getEncoder().encodeToString(ScramFunctions.salt(NONCE_BYTES, RANDOM));
         String serverFirst = "r=" + nonce + ",s=" + Base64.getEncoder().encodeToString(verifier.salt()) + ",i="
                 + verifier.iterationCount();
         transcript = fields.group(3) + "," + serverFirst;

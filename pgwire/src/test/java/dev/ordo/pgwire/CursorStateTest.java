@@ -64,6 +64,18 @@ class CursorStateTest extends ServerFixture {
     }
 
     @Test
+    void boundLockingPortalFillsItsLimitWithUnchangedRows() throws IOException {
+        client.pipeline("BEGIN")
+                .parse("", "SELECT id FROM seats ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED")
+                .bind("p", "")
+                .sync();
+        client.queryRows("DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (0, 0)");
+        assertThat(client.execute("p", 9).pipeline("COMMIT").sync())
+                .startsWith("D:2", "D:3", "C:SELECT 2")
+                .contains("C:COMMIT");
+    }
+
+    @Test
     void lockingPortalReadsAView() throws IOException {
         client.queryRows("CREATE VIEW first_seats AS SELECT id FROM seats WHERE id < 3");
         assertThat(client.parse("", "SELECT id FROM first_seats FOR UPDATE")

@@ -98,6 +98,16 @@ class LargeCopyTest extends ServerFixture {
     }
 
     @Test
+    void blockCanRemoveADuplicateOfADeferredKeyAfterItsLoad() throws IOException {
+        client.queryRows("DROP TABLE notes; CREATE TABLE notes (id int UNIQUE INITIALLY DEFERRED, body text)");
+        client.queryRows("BEGIN; TRUNCATE notes");
+        sendRows();
+        assertThat(completeCopy("1\tduplicate\n")).containsExactly("C:COPY " + (ROW_COUNT + 1), "Z:T");
+        assertThat(client.query("DELETE FROM notes WHERE id = 1; COMMIT"))
+                .containsExactly("C:DELETE 2", "C:COMMIT", "Z:I");
+    }
+
+    @Test
     void duplicateOfARowInAnEarlierPartLoadsNothingAndARetrySucceeds() throws IOException {
         sendRows();
         assertThat(completeCopy("1\tduplicate\n")).containsExactly("E:23505", "Z:I");

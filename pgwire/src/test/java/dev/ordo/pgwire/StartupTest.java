@@ -179,6 +179,15 @@ class StartupTest {
                 .doesNotContain(salt);
     }
 
+    @Test
+    void serverNonceHasOnlyTheCharactersThatPostgresUses() {
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(new ScramExchange("nobody", null, new byte[] {1}, null)
+                            .handleClientFirst("SCRAM-SHA-256", "n,,n=,r=nonce"))
+                    .matches("r=nonce[A-Za-z0-9+/]{24},s=.*");
+        }
+    }
+
     private static String getMockSalt(String userName, int key) {
         return new ScramExchange(userName, null, new byte[] {(byte) key}, null)
                 .handleClientFirst("SCRAM-SHA-256", "n,,n=,r=nonce")

@@ -11,6 +11,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Ordering;
 import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.RowVersions;
+import dev.ordo.sql.executor.RowsUnchanged;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
@@ -129,7 +130,11 @@ final class SelectBinder {
                         new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
             }
         }
-        targets.add(new NamedValue("versions", new RowVersions(keys)));
+        RowVersions versions = new RowVersions(keys);
+        targets.add(new NamedValue("versions", versions));
+        if (query.limit() != null || query.offset() != null) {
+            source = source.filter(List.of(new RowsUnchanged(versions))); // Skipped rows must not count.
+        }
     }
 
     private ExpressionBinder createBinder(String clauseName) {
