@@ -42,6 +42,13 @@ final class NamedObjects {
         }
     }
 
+    /** Forgets a statement that has been undone. */
+    void removeLastStatement() {
+        if (textLength <= MAX_TEXT_LENGTH) {
+            textLength -= statements.removeLast().text().length();
+        }
+    }
+
     /** Returns whether the statements have the same objects in both catalogs. */
     boolean areUnchanged(Catalog before, Catalog after) {
         Set<CatalogObject> objects = findObjects(before);

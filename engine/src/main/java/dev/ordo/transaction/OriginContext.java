@@ -709,7 +709,7 @@ final class OriginContext implements ExecutionContext {
     boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits) {
         hasSideEffects = true;
         requireWorker();
-        if (effects.tryInheritLock(lock)) {
+        if (effects.tryInheritLock(lock, waits)) {
             return true;
         }
         int lockCount = connection.getTransactionLockCount();

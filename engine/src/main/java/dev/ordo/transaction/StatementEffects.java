@@ -41,7 +41,10 @@ final class StatementEffects {
     }
 
     /** Returns whether an earlier attempt has acquired lock, which then counts as acquired by this one. */
-    boolean tryInheritLock(AdvisoryLocks.Lock lock) {
+    boolean tryInheritLock(AdvisoryLocks.Lock lock, boolean waits) {
+        if (isRunning && waits && !inheritedLocks.contains(lock)) {
+            releaseInheritedLocks(); // Holding them during a wait would break the statement's lock order.
+        }
         return isRunning && inheritedLocks.remove(lock) && acquiredLocks.add(lock);
     }
 
@@ -105,9 +108,13 @@ final class StatementEffects {
     }
 
     /** Releases the locks that only aborted attempts have asked for, of which the client knows nothing. */
-    void endStatement() {
+    private void releaseInheritedLocks() {
         inheritedLocks.forEach(lock -> connection.getLocks().undoAcquisition(lock));
         inheritedLocks.clear();
+    }
+
+    void endStatement() {
+        releaseInheritedLocks();
         acquiredLocks.clear();
         sentNotices.clear();
         restartCount = 0;

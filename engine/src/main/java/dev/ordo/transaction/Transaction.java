@@ -277,12 +277,16 @@ public final class Transaction {
             QueryResult result = runOnCurrentCandidates(planned, parameters, current);
             context.effects.checkNoticesRepeated();
             return result;
+        } catch (WouldBlockException e) {
+            context.lockVisibility.namedObjects.removeLastStatement();
+            throw e;
         } catch (StatementAbort e) {
             if (!context.effects.abortAttempt(e)) {
                 throw e;
             }
             current.undoStatement();
             context.undoStatement();
+            context.lockVisibility.namedObjects.removeLastStatement();
             context.lockVisibility.requireCatchUp();
             return null;
         }
@@ -530,9 +534,9 @@ public final class Transaction {
             RecordingTransaction current = Objects.requireNonNull(recording);
             executor.closeStreamingResults();
             current.closeCursors(0);
-            if (hasRunUpdate()) {
+            if (hasWrites()) {
                 current.setGrantSnapshot(null); // Certification covers the remaining reads.
-            } else if (options.requestId() != null) {
+            } else if (options.requestId() != null && !hasRunUpdate()) {
                 current.disableReplay("it has not used its request id, without which replay must not write");
             }
             if (context.hasDeferredChecks()) {

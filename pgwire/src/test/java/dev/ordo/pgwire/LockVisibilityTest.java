@@ -17,13 +17,17 @@ class LockVisibilityTest extends ServerFixture {
 
     /** Returns the response to query, which waits for lock 1 until the open transaction of {@link #client} commits. */
     private List<String> queryAfterWait(String query) throws IOException {
+        startWaiter(query);
+        client.queryRows("COMMIT");
+        return otherClient.readUntilReady();
+    }
+
+    private void startWaiter(String query) throws IOException {
         otherClient.add('Q', query).send();
         try (WireClient probe = server.connect()) {
             await().until(() -> probe.queryRows("SELECT pg_try_advisory_xact_lock_shared(1)")
                     .equals(List.of("f")));
         }
-        client.queryRows("COMMIT");
-        return otherClient.readUntilReady();
     }
 
     private void createFunction(String body) throws IOException {
@@ -93,6 +97,35 @@ class LockVisibilityTest extends ServerFixture {
 
         assertThat(otherClient.query("SELECT pg_advisory_xact_lock(1); " + query))
                 .contains("E:40001");
+    }
+
+    @Test
+    void updateOfNoRowBeforeAWaitIsCertified() throws IOException {
+        client.queryRows(SALE);
+        queryAfterWait("BEGIN; UPDATE seats SET sold = 6 WHERE sold = 5; SELECT pg_advisory_xact_lock(1)");
+
+        assertThat(otherClient.query("COMMIT")).contains("E:40001");
+    }
+
+    @Test
+    void restartHoldsNoEarlierLockWhileItWaits() throws IOException {
+        createFunction("PERFORM pg_advisory_xact_lock(sold + 1) FROM seats");
+        client.queryRows("SELECT pg_advisory_lock(6)");
+        client.queryRows(SALE);
+        startWaiter("SELECT get_sold(1)");
+        client.queryRows("COMMIT; SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock_all()");
+
+        assertThat(otherClient.readUntilReady()).contains("D:5");
+    }
+
+    @Test
+    void restartedStatementMayNameChangedObjects() throws IOException {
+        client.queryRows(SALE + "; ALTER TABLE seats ADD note text");
+
+        assertThat(
+                        queryAfterWait(
+                                "BEGIN; SET CONSTRAINTS ALL DEFERRED; DO $$ BEGIN PERFORM pg_advisory_xact_lock(1); PERFORM note FROM seats; END $$"))
+                .contains("C:DO");
     }
 
     @Test
