@@ -1,6 +1,7 @@
 # A rewrite that was sent as updates still truncated empty tables
 
-Status: fixed
+Status: fixed, but open for a conversion that shifts a unique column. Its test,
+`ChangeSenderTest.rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`, is expected to fail.
 
 Found by: the independent test of the fixes at bf1c2c9.
 

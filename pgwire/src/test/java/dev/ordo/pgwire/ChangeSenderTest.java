@@ -195,6 +195,18 @@ class ChangeSenderTest extends ServerFixture {
                 "I 42 4", () -> assertThat(readTransaction()).containsExactly("I 42"));
     }
 
+    @Test
+    void rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates() throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "ALTER TABLE seats ADD UNIQUE (sold)",
+                "INSERT INTO seats VALUES (2, 1)",
+                "ALTER TABLE seats ALTER sold TYPE int USING sold + 1");
+        assertThat(readTransaction()).containsExactly("I 2 1");
+        ExpectedFailure.assertStillFails(
+                "U 1 1", () -> assertThat(readTransaction()).containsExactly("U 2 2", "U 1 1"));
+    }
+
     private void createReferencingRow() throws IOException {
         runTransactions(
                 "CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats)", "INSERT INTO bookings VALUES (1)");

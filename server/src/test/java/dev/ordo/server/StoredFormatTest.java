@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = "format-1.zip")
+    @ValueSource(strings = {"format-1.zip", "format-2.zip"})
     void opensDataDirectoryOfReleasedFormat(String archiveName, @TempDir Path directory) throws Exception {
         try (TestSites sites = new TestSites(directory, 1, Map.of())) {
             replaceData(sites.getConfiguration(1), archiveName);
