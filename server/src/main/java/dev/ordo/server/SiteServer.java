@@ -242,7 +242,7 @@ public final class SiteServer implements AutoCloseable {
         }
     }
 
-    /** Does nothing if the site has started again since {@code failedStartCount}, because its store may then be another. */
+    /** Quarantines nothing if the site has started again since {@code failedStartCount}, because its store may then be another. */
     private void recoverFromStoreFailure(StorageException cause, int failedStartCount) {
         LOGGER.error(
                 "The store has failed. The site restarts once its disk is writable and has {} MB free",
@@ -250,11 +250,12 @@ public final class SiteServer implements AutoCloseable {
                 cause);
         awaitWritableDisk();
         synchronized (this) {
-            if (isClosed || startCount.get() != failedStartCount) {
+            boolean isSameStart = startCount.get() == failedStartCount;
+            if (isClosed || (!isSameStart && !isRestartRequested.get())) {
                 return;
             }
             try {
-                if (!quarantineCorruptStore(cause) && cause.isCorruption()) {
+                if (isSameStart && !quarantineCorruptStore(cause) && cause.isCorruption()) {
                     failure.complete(cause);
                     return;
                 }
