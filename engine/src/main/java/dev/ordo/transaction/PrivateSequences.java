@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Sequence;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Draws from the sequences that a transaction has created or changed, whose counters only it can see. */
@@ -30,7 +30,7 @@ final class PrivateSequences {
     /** By {@link CapturedValues#getSequenceTag}. */
     private final Map<Long, Position> positionsByTag = new TreeMap<>();
 
-    private final Map<Sequence, LongSupplier> supplies = new HashMap<>();
+    private final Map<Integer, Long> drawCountsByOid = new HashMap<>();
 
     PrivateSequences(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
@@ -70,8 +70,15 @@ final class PrivateSequences {
     /** Returns null if committed has no value left in the range of sequence. */
     private @Nullable Long findReservedValue(Sequence sequence, Sequence committed) {
         try {
-            long value = supplies.computeIfAbsent(sequence, _ -> site.sequences.createSupply(committed, sequence))
-                    .getAsLong();
+            // The commit discards the rest of a block, so blocks grow only with the draws.
+            int blockSizeLimit = Math.clamp(
+                    drawCountsByOid.merge(sequence.oid(), 1L, Long::sum) / 2,
+                    1,
+                    SequenceBlocks.getMaxBlockSize(sequence));
+            long value;
+            do {
+                value = site.sequences.nextValue(committed, blockSizeLimit, ReadMode.BLOCKING);
+            } while (sequence.increment() > 0 ? value < sequence.minValue() : value > sequence.maxValue());
             return value >= sequence.minValue() && value <= sequence.maxValue() ? Long.valueOf(value) : null;
         } catch (SqlException e) {
             if (e.state() != SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED) {

@@ -69,6 +69,21 @@ class ChangedSequenceTest extends ServerFixture {
     }
 
     @Test
+    void valuesIncreaseAcrossAlterations() throws IOException {
+        List<String> values = new ArrayList<>();
+        for (String statement : List.of(
+                "BEGIN; ALTER SEQUENCE tickets CACHE 2",
+                "SAVEPOINT s; ALTER SEQUENCE tickets CACHE 3",
+                "ROLLBACK TO s",
+                "ALTER SEQUENCE tickets MAXVALUE 30",
+                "ROLLBACK")) {
+            values.addAll(client.queryRows(statement + "; " + NEXT));
+        }
+
+        assertThat(values).containsExactly("1", "2", "3", "4", "5");
+    }
+
+    @Test
     void newIncrementDoesNotContinueAnOutdatedCounter() throws IOException {
         beginOutdatedTransaction();
         otherClient.queryRows(NEXT);

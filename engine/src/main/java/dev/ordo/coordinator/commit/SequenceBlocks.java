@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,11 @@ public final class SequenceBlocks {
 
     /** Returns the next value of a committed sequence. Without a reserved value, it blocks if mode allows that. */
     public long nextValue(Sequence sequence, ReadMode mode) {
+        return nextValue(sequence, MAX_BLOCK_SIZE, mode);
+    }
+
+    /** The same, but it reserves no block of over blockSizeLimit values. */
+    public long nextValue(Sequence sequence, int blockSizeLimit, ReadMode mode) {
         Supply supply = suppliesByOid.get(sequence.oid());
         if (supply == null || supply.sequence.generation() < sequence.generation()) {
             supply = suppliesByOid.merge(
@@ -48,34 +52,25 @@ public final class SequenceBlocks {
         if (supply.sequence.generation() != sequence.generation()) {
             supply = new Supply(sequence); // The snapshot is outdated, and the reservation will say so.
         }
-        return takeValue(supply, mode);
-    }
-
-    /** Returns a blocking source of the values of committed, with blocks of its own that suit the range of changed too. */
-    public LongSupplier createSupply(Sequence committed, Sequence changed) {
-        Supply supply = new Supply(committed, Math.min(getMaxBlockSize(committed), getMaxBlockSize(changed)));
-        return () -> takeValue(supply, ReadMode.BLOCKING);
-    }
-
-    private static int getMaxBlockSize(Sequence sequence) {
-        double count = ((double) sequence.maxValue() - sequence.minValue()) / Math.abs((double) sequence.increment());
-        return Math.clamp((long) (count / MAX_RANGE_DIVISOR), 1, MAX_BLOCK_SIZE);
-    }
-
-    private static long takeValue(Supply supply, ReadMode mode) {
         while (true) {
             CompletableFuture<Submitter.Delivery> reservation;
             synchronized (supply) {
                 if (supply.remainingCount > 0) {
-                    return supply.takeValue();
+                    return supply.takeValue(blockSizeLimit);
                 }
-                reservation = supply.reserveBlock();
+                reservation = supply.reserveBlock(blockSizeLimit);
             }
             if (mode == ReadMode.NON_BLOCKING) {
                 throw WouldBlockException.INSTANCE;
             }
             Futures.getOutcome(reservation.join());
         }
+    }
+
+    /** Returns the size of the largest block that suits the range of sequence. */
+    public static int getMaxBlockSize(Sequence sequence) {
+        double count = ((double) sequence.maxValue() - sequence.minValue()) / Math.abs((double) sequence.increment());
+        return Math.clamp((long) (count / MAX_RANGE_DIVISOR), 1, MAX_BLOCK_SIZE);
     }
 
     /** The reserved values of one generation of a sequence. Guarded by its monitor. */
@@ -92,41 +87,40 @@ public final class SequenceBlocks {
         CompletableFuture<Submitter.Delivery> reservation;
 
         Supply(Sequence sequence) {
-            this(sequence, getMaxBlockSize(sequence));
-        }
-
-        Supply(Sequence sequence, int maxBlockSize) {
             this.sequence = sequence;
-            this.maxBlockSize = maxBlockSize;
+            maxBlockSize = getMaxBlockSize(sequence);
             blockSize = Math.min(MIN_BLOCK_SIZE, maxBlockSize);
         }
 
         @SuppressWarnings("FutureReturnValueIgnored") // If reserving ahead fails, a later call tries again.
-        long takeValue() {
+        long takeValue(int blockSizeLimit) {
             Outcome.Block block = blocks.element();
             long value = block.firstValue() + usedCountOfFirstBlock * sequence.increment();
             if (++usedCountOfFirstBlock == block.valueCount()) {
                 blocks.remove();
                 usedCountOfFirstBlock = 0;
             }
-            if (--remainingCount < blockSize / 2) {
-                reserveBlock();
+            if (--remainingCount < Math.min(blockSize, blockSizeLimit) / 2) {
+                reserveBlock(blockSizeLimit);
             }
             return value;
         }
 
         /** Returns the pending reservation, or a new one. It completes after its block has been added. */
-        CompletableFuture<Submitter.Delivery> reserveBlock() {
+        CompletableFuture<Submitter.Delivery> reserveBlock(int blockSizeLimit) {
             if (reservation != null && !reservation.isDone()) {
                 return reservation;
             }
             long nowNanos = scheduler.getNanoTime();
-            if (reservation != null && nowNanos - lastReservationNanos < TARGET_BLOCK_NANOS) {
+            if (reservation != null
+                    && blockSize < blockSizeLimit
+                    && nowNanos - lastReservationNanos < TARGET_BLOCK_NANOS) {
                 blockSize = Math.min(blockSize * 4, maxBlockSize);
             }
             lastReservationNanos = nowNanos;
             reservation = submitter
-                    .submit(new Message.ReserveSequence(sequence.oid(), sequence.generation(), blockSize))
+                    .submit(new Message.ReserveSequence(
+                            sequence.oid(), sequence.generation(), Math.min(blockSize, blockSizeLimit)))
                     .thenApply(this::addBlock);
             return reservation;
         }
