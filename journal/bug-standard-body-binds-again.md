@@ -11,7 +11,6 @@ Cause: its names were qualified by their spelling alone.
 
 Fix: `StandardBodies` binds each statement and qualifies every call, and `StoredDefinitionGuard` preserves it like a view.
 
-Cost: none. Unlike in PostgreSQL, a body does not prevent dropping what it uses, and renaming a column of a table that it
-writes makes its calls fail.
+Cost: none. Unlike in PostgreSQL, a body does not prevent dropping what it uses, unless another object would take its place.
 
 Test: `stored_definitions.sql` in `ScriptedComparisonTest`.

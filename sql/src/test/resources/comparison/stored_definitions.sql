@@ -230,3 +230,18 @@ alter table logs rename line to message
 select reverse_code('xyz'), read_line(logs) from logs
 set search_path = pg_catalog
 select public.call_overload('xyz')
+set search_path = public
+create table jobs (id int primary key, x int, y int)
+insert into jobs values (1, 10, 100), (2, 20, 200), (3, 30, 300)
+create function change_jobs(id int, p int) returns bigint begin atomic delete from jobs where id = change_jobs.id;
+  update jobs set (y, x) = (p, x + 1) where x = p;
+  insert into jobs (id, x) values (3, 5) on conflict (id) do update set x = excluded.x + jobs.x;
+  select count(*) from (select * from jobs) s where current_timestamp(0) is not null; end
+alter table jobs rename id to job_id
+alter table jobs rename x to old_x
+alter table jobs add x int, add p int default 30
+select change_jobs(1, 20)
+select * from jobs
+create function count_jobs() returns bigint return (select count(*) from jobs) + (with jobs as (select 1) select count(*) from jobs)
+set search_path = pg_catalog
+select public.count_jobs()

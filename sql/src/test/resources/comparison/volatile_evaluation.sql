@@ -117,3 +117,8 @@ select * from subscribers order by email
 insert into subscribers values ('Ben@example.com')
 with removed as (delete from subscribers returning email)
   insert into subscribers select lower(email) from removed union select 'cleo@example.com' returning *
+-- Separate keys and separate runs of a correlated subquery have their own values.
+select count(*) from (select floor(random() * 3) a, floor(random() * 3) b from generate_series(1, 1000) group by a, b) s
+create table players (id int primary key, team int)
+insert into players select id, id % 2 from generate_series(1, 100) id
+select count(distinct (select u.id from (select *, random() r from players) u where u.team = p.team order by r limit 1)) > 10 from players p

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowTypeOids the relation of each cast to a row type
  * @param objectLiterals the values of the literals of type regclass or of an enum type
  * @param fields the column that each field selection from a row type reads
+ * @param parameterReferences the form with {@code $n} of each name that denotes a parameter or its field
  * @param castEnumOids the enum types that are cast to or from text, so that the result depends on their labels
  */
 public record ResolvedNames(
@@ -31,7 +32,10 @@ public record ResolvedNames(
         Map<Integer, View.Dependency> fields,
         List<RowSource> rowSources,
         List<RecordExpansion> recordExpansions,
-        Set<Integer> castEnumOids) {
+        Set<Integer> castEnumOids,
+        List<TargetColumn> targetColumns,
+        Map<Integer, String> parameterReferences,
+        DdlSupport.QueryDescription description) {
     /** A call of name. routineOid is 0 for a built-in function. */
     public record CallTarget(QualifiedName name, int routineOid) {}
 
@@ -43,4 +47,7 @@ public record ResolvedNames(
 
     /** {@code (record).*}, and the fields that it stands for. */
     public record RecordExpansion(Expression.FieldSelection selection, List<String> fieldNames) {}
+
+    /** A reference to a column of the table that a statement modifies. */
+    public record TargetColumn(Expression.ColumnReference reference, View.Dependency origin) {}
 }

@@ -29,7 +29,7 @@ public sealed interface DmlStatement extends Statement
             implements DmlStatement {}
 
     /** A column of INSERT, or the part of it that {@code subscripts} select. */
-    record InsertTarget(String column, List<Expression> subscripts) {}
+    record InsertTarget(SourcePosition position, String column, List<Expression> subscripts) {}
 
     /** UPDATE. */
     record Update(
@@ -63,11 +63,12 @@ public sealed interface DmlStatement extends Statement
      * {@code column = value}. The parser splits {@code (a, b) = (x, y)} into single assignments, so
      * several {@code columns} occur only with an {@link Expression.ScalarSubquery}.
      *
+     * @param position that of the first column
      * @param subscripts select the part of the only column that is assigned; empty for all of it
      */
-    record Assignment(List<String> columns, List<Expression> subscripts, Expression value) {
-        public Assignment(List<String> columns, Expression value) {
-            this(columns, List.of(), value);
+    record Assignment(SourcePosition position, List<String> columns, List<Expression> subscripts, Expression value) {
+        public Assignment(SourcePosition position, List<String> columns, Expression value) {
+            this(position, columns, List.of(), value);
         }
     }
 

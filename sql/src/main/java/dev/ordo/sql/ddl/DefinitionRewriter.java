@@ -23,6 +23,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,16 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites a definition of oldCatalog so that it means the same under catalog.  */
 record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catalog catalog, DdlSupport support) {
     /** The names that start special syntax, unless they have a schema. */
-    private static final Set<String> SPECIAL_CALL_NAMES =
-            Set.of("extract", "position", "substring", "overlay", "overlaps");
+    private static final Set<String> SPECIAL_CALL_NAMES = Set.of(
+            "extract",
+            "position",
+            "substring",
+            "overlay",
+            "overlaps",
+            "current_time",
+            "current_timestamp",
+            "localtime",
+            "localtimestamp");
 
     /** The SQLSTATE classes of errors that say nothing about a text, such as a cancellation or a lack of memory. */
     private static final Set<String> TRANSIENT_ERROR_CLASSES = Set.of("40", "53", "57", "58", "XX");
@@ -59,11 +68,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
                 editor.replaceName(name.position(), Identifiers.quote(new QualifiedName("pg_catalog", name.name())));
             }
         }
-        names.rowTypeOids().forEach((offset, oid) -> {
-            if (catalog.findObject(oid) instanceof Relation relation) {
-                editor.replaceName(new SourcePosition(offset), Identifiers.quote(catalog.getQualifiedName(relation)));
-            }
-        });
+        qualifyRelations(editor, names.rowTypeOids(), catalog);
         for (Token token : editor.getTokens()) {
             ResolvedNames.Literal literal = names.objectLiterals().get(token.start());
             String text = literal == null ? null : formatLiteral(literal, catalog);
@@ -95,7 +100,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
     @Nullable
     String tryRewrite(StoredDefinition current) {
         try {
-            String oldText = expandRecords(definition.getText());
+            String oldText = expandRecords(definition.isStatement() ? expandStars() : definition.getText());
             ResolvedNames names = definition.resolveNames(oldText, oldCatalog, support);
             String text = rewriteText(oldText, names);
             return names.targets()
@@ -124,6 +129,10 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         if (definition.expression() != null) {
             return rewriter.rewriteExpression(Parser.parseExpression(editor.getText()))
                     .text();
+        }
+        if (definition.isStatement()) {
+            new StatementRewriter(editor, oldCatalog, catalog)
+                    .rewriteNames(Parser.parseStatement(text).statement(), names);
         }
         ViewAliases aliases = new ViewAliases(text, editor);
         aliases.keepFunctionNames();
@@ -160,7 +169,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         }
     }
 
-    private static List<Column> getColumns(Catalog catalog, int relationOid) {
+    static List<Column> getColumns(Catalog catalog, int relationOid) {
         return catalog.findObject(relationOid) instanceof Relation relation ? relation.columns() : List.of();
     }
 
@@ -180,5 +189,28 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
                     .map(name -> operand + Identifiers.quote(name))
                     .collect(Collectors.joining(", ", text.substring(0, start), " " + text.substring(starOffset + 1)));
         }
+    }
+
+    private String expandStars() {
+        TextEditor editor = new TextEditor(definition.getText());
+        definition
+                .resolveNames(oldCatalog, support)
+                .description()
+                .starExpansions()
+                .forEach((offset, columns) -> {
+                    if (offset >= 0) {
+                        editor.replaceName(new SourcePosition(offset), columns);
+                    }
+                });
+        return editor.getText();
+    }
+
+    /** Writes the full name of each of relationOids at its source offset. */
+    static void qualifyRelations(TextEditor editor, Map<Integer, Integer> relationOids, Catalog catalog) {
+        relationOids.forEach((offset, oid) -> {
+            if (catalog.findObject(oid) instanceof Relation relation) {
+                editor.replaceName(new SourcePosition(offset), Identifiers.quote(catalog.getQualifiedName(relation)));
+            }
+        });
     }
 }

@@ -45,11 +45,11 @@ final class StandardBodies {
     private static String qualifyStatement(String text, Routine routine, DdlContext context) {
         TextEditor editor = new TextEditor(text);
         try {
-            DefinitionRewriter.qualifyNames(
-                    editor,
-                    resolveNames(text, routine, context.getCatalog(), context.searchPath, context.support),
-                    context.getCatalog(),
-                    true);
+            ResolvedNames names =
+                    resolveNames(text, routine, context.getCatalog(), context.searchPath, context.support);
+            DefinitionRewriter.qualifyNames(editor, names, context.getCatalog(), true);
+            DefinitionRewriter.qualifyRelations(editor, names.description().relationOids(), context.getCatalog());
+            context.normalizeLiterals(editor, names.description().dateTimeLiterals());
         } catch (SqlException e) {
             DefinitionRewriter.requireBindingError(e); // The body may name objects that are created later.
         }

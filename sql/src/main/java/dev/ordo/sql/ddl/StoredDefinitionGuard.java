@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.AccessControl;
@@ -163,11 +164,15 @@ final class StoredDefinitionGuard {
         String text = expected == null
                 ? null
                 : new DefinitionRewriter(old, oldCatalog, catalog, context.support).tryRewrite(definition);
-        boolean isCapture = actual != null
+        boolean renamesColumn = statement instanceof DdlStatement.AlterTable change
+                && change.actions().stream().anyMatch(AlterTableAction.RenameColumn.class::isInstance);
+        boolean isCapture = (actual != null || renamesColumn)
                 && expected != null
-                && (statement instanceof DdlStatement.CreateFunction
-                        || statement instanceof DdlStatement.Rename
-                        || statement instanceof DdlStatement.ChangeSchema);
+                && !(statement instanceof DdlStatement.AlterTable alter
+                        && alter.actions().stream().anyMatch(AlterTableAction.SetType.class::isInstance)
+                        && alter.actions().stream()
+                                .noneMatch(action -> action instanceof AlterTableAction.AddColumn
+                                        || action instanceof AlterTableAction.DropColumn));
         if (text == null && definition.isStatement() && !isCapture) {
             return; // A body does not keep its objects from being dropped, created or retyped.
         }

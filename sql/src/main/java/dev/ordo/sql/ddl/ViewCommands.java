@@ -19,7 +19,6 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
-import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.type.Types;
@@ -105,11 +104,7 @@ final class ViewCommands {
         description
                 .starExpansions()
                 .forEach((offset, columns) -> editor.replaceName(new SourcePosition(offset), columns));
-        description.relationOids().forEach((offset, oid) -> {
-            if (catalog.findObject(oid) instanceof Relation relation) {
-                editor.replaceName(new SourcePosition(offset), Identifiers.quote(catalog.getQualifiedName(relation)));
-            }
-        });
+        DefinitionRewriter.qualifyRelations(editor, description.relationOids(), catalog);
         return editor.getText();
     }
 

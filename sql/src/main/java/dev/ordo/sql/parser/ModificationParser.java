@@ -9,6 +9,7 @@ import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SelectItem;
+import dev.ordo.sql.ast.SourcePosition;
 import dev.ordo.sql.ast.WithClause;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +39,8 @@ final class ModificationParser {
         String alias = tokens.accept("as") ? tokens.expectIdentifier() : null;
         List<DmlStatement.InsertTarget> columns = parser.queries.isAtParenthesizedQuery() || !tokens.isAt("(")
                 ? List.of()
-                : tokens.parseParenthesizedList(
-                        () -> new DmlStatement.InsertTarget(tokens.expectIdentifier(), parseSubscripts()));
+                : tokens.parseParenthesizedList(() -> new DmlStatement.InsertTarget(
+                        tokens.getPosition(), tokens.expectIdentifier(), parseSubscripts()));
         Overriding overriding = Overriding.NONE;
         if (tokens.accept("overriding")) {
             overriding = tokens.expectAny("system", "user").equals("system")
@@ -109,10 +110,12 @@ final class ModificationParser {
             if (tokens.isAt("(")) {
                 assignments.addAll(parseMultipleAssignment());
             } else {
+                SourcePosition position = tokens.getPosition();
                 String column = tokens.expectIdentifier();
                 List<Expression> subscripts = parseSubscripts();
                 tokens.expect("=");
-                assignments.add(new Assignment(List.of(column), subscripts, parser.expressions.parseExpression()));
+                assignments.add(
+                        new Assignment(position, List.of(column), subscripts, parser.expressions.parseExpression()));
             }
         } while (tokens.accept(","));
         return List.copyOf(assignments);
@@ -133,11 +136,15 @@ final class ModificationParser {
     }
 
     private List<Assignment> parseMultipleAssignment() {
-        List<String> columns = tokens.parseParenthesizedList(tokens::expectIdentifier);
+        List<SourcePosition> positions = new ArrayList<>();
+        List<String> columns = tokens.parseParenthesizedList(() -> {
+            positions.add(tokens.getPosition());
+            return tokens.expectIdentifier();
+        });
         tokens.expect("=");
         Expression value = parser.expressions.parseExpression();
         if (value instanceof Expression.ScalarSubquery) {
-            return List.of(new Assignment(columns, value));
+            return List.of(new Assignment(positions.getFirst(), columns, value));
         }
         if (!(value instanceof Expression.Row(List<Expression> fields))) {
             throw tokens.createUnsupportedError("a multiple-column assignment from anything but a subquery or a row");
@@ -145,14 +152,16 @@ final class ModificationParser {
         if (fields.stream().anyMatch(Expression.Star.class::isInstance)) {
             // The number of values is known only when the star is bound.
             return List.of(new Assignment(
-                    columns, new Expression.ScalarSubquery(Query.of(new Query.Values(List.of(fields))))));
+                    positions.getFirst(),
+                    columns,
+                    new Expression.ScalarSubquery(Query.of(new Query.Values(List.of(fields))))));
         }
         if (fields.size() != columns.size()) {
             throw tokens.createSyntaxError("number of columns does not match number of values");
         }
         List<Assignment> assignments = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            assignments.add(new Assignment(List.of(columns.get(index)), fields.get(index)));
+            assignments.add(new Assignment(positions.get(index), List.of(columns.get(index)), fields.get(index)));
         }
         return assignments;
     }

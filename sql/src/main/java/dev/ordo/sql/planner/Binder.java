@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import com.google.errorprone.annotations.FormatMethod;
+import dev.ordo.sql.DdlSupport;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.AccessControl;
@@ -382,5 +383,15 @@ final class Binder {
     /** Returns how many subqueries and calls of stable routines have been bound. Neither sees the statement's writes. */
     int getSnapshotReaderCount() {
         return subqueries.size() + stableCallCount;
+    }
+
+    /** Describes the text that has been bound, whose result has columns. */
+    DdlSupport.QueryDescription describeQuery(List<NamedValue> columns) {
+        return new DdlSupport.QueryDescription(
+                columns.stream().map(NamedValue::toResultColumn).toList(),
+                List.copyOf(dependencies),
+                relationOids,
+                starExpansions,
+                coercions.dateTimeLiterals);
     }
 }

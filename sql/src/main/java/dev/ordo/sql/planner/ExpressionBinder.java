@@ -187,9 +187,11 @@ final class ExpressionBinder {
                 throw Scope.createAmbiguity(reference)
                         .withDetail("It could refer to either a PL/pgSQL variable or a table column.");
             }
+            binder.findNameRecorder().ifPresent(recorder -> recorder.recordReference(reference, column));
             return binder.readColumn(column);
         }
         if (variable != null) {
+            binder.findNameRecorder().ifPresent(recorder -> recorder.recordVariable(reference, variable));
             return variable;
         }
         String tableName = reference.table();

@@ -290,6 +290,7 @@ final class ModificationBinder {
                             column.name())
                     .withDetail("Column \"" + column.name() + "\" is defined as GENERATED ALWAYS.");
         }
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordAssignment(table, column));
         return binder.coercions.assign(value, column);
     }
 

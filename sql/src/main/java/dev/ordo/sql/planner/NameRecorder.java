@@ -7,11 +7,15 @@ import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SourcePosition;
 import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.executor.RoutineBody;
+import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
@@ -52,6 +56,8 @@ final class NameRecorder {
     /** The items of FROM that have a row type, which can have other columns later. */
     private final IdentityHashMap<FromItem, Relation> rowTypesByItem = new IdentityHashMap<>();
 
+    private final List<ResolvedNames.TargetColumn> targetColumns = new ArrayList<>();
+    private final Map<Integer, String> parameterReferences = new TreeMap<>();
     private final List<FromItem> items = new ArrayList<>();
     private final Set<Integer> castEnumOids = new HashSet<>();
 
@@ -79,7 +85,10 @@ final class NameRecorder {
                 fields,
                 rowSources,
                 recordExpansions,
-                castEnumOids);
+                castEnumOids,
+                targetColumns,
+                parameterReferences,
+                binder.describeQuery(resultColumns));
     }
 
     void recordRowSource(FromItem item, QualifiedName name, FromItem.@Nullable Alias alias, Relation relation) {
@@ -102,6 +111,29 @@ final class NameRecorder {
     void recordColumn(NamedValue column) {
         ColumnTarget target = columnTargets.get(column);
         targets.add(target != null ? target : new View.Dependency(column.tableOid(), column.columnId()));
+    }
+
+    void recordReference(Expression.ColumnReference reference, NamedValue column) {
+        if (!columnTargets.containsKey(column) && column.tableOid() != 0) {
+            targetColumns.add(new ResolvedNames.TargetColumn(
+                    reference, new View.Dependency(column.tableOid(), column.columnId())));
+        }
+    }
+
+    /** @param value a parameter or a field of one */
+    void recordVariable(Expression.ColumnReference reference, Scalar value) {
+        if (!(value instanceof Scalar.Parameter)) {
+            targets.add(reference.name()); // As for a field selection.
+        }
+        parameterReferences.put(
+                reference.position().offset(),
+                value instanceof Scalar.Parameter
+                        ? value.toString()
+                        : "(" + value.getOperand(0) + ")." + Identifiers.quote(reference.name()));
+    }
+
+    void recordAssignment(Table table, Column column) {
+        targets.add(new View.Dependency(table.oid(), column.id()));
     }
 
     void recordWholeRow(Scope.RangeVariable variable, SqlType type) {

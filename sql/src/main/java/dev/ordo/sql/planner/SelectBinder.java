@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one SELECT block with the ORDER BY, LIMIT and locking clauses of its query. */
@@ -202,7 +203,14 @@ final class SelectBinder {
         }
         Scalar.Slot slot = binder.createSlot(key.getType(), "key");
         source = new Source.Projection(source, List.of(slot), List.of(key));
+        // A result column that is a key of its own has its own value.
+        List<NamedValue> oldTargets = List.copyOf(targets);
+        List<Integer> otherKeyIndexes = listGroupKeys().stream()
+                .map(this::findGroupTarget)
+                .filter(index -> index >= 0 && index != targetIndex)
+                .toList();
         replaceInTargets(key, slot);
+        otherKeyIndexes.forEach(index -> targets.set(index, oldTargets.get(index)));
         having.replaceAll(condition -> condition.replace(key, slot));
         return slot;
     }
@@ -293,10 +301,7 @@ final class SelectBinder {
 
     private void group(List<Scalar> having) {
         List<Scalar> keys = new ArrayList<>();
-        for (Expression expression : select.groupBy()) {
-            (expression instanceof Expression.Row row ? row.fields() : List.of(expression))
-                    .forEach(key -> keys.add(bindGroupKey(key, having)));
-        }
+        listGroupKeys().forEach(key -> keys.add(bindGroupKey(key, having)));
         if (!groupedSetSlots.isEmpty()) {
             source = SelectBlock.expandSets(
                     binder,
@@ -316,11 +321,21 @@ final class SelectBinder {
         source = new Source.Grouping(source, keys, groupSlots, block.aggregates).filter(having);
     }
 
-    private Scalar bindGroupKey(Expression expression, List<Scalar> having) {
-        boolean isInputColumn = expression instanceof Expression.ColumnReference reference
+    /** Returns the index of the result column that a key of GROUP BY names, or -1. */
+    private int findGroupTarget(Expression key) {
+        boolean isInputColumn = key instanceof Expression.ColumnReference reference
                 && (reference.table() != null || Scope.findColumn(scope.columns, reference) != null);
-        int index =
-                isInputColumn ? -1 : ResultClauses.findColumn(targets.subList(0, columnCount), expression, "GROUP BY");
+        return isInputColumn ? -1 : ResultClauses.findColumn(targets.subList(0, columnCount), key, "GROUP BY");
+    }
+
+    private List<Expression> listGroupKeys() {
+        return select.groupBy().stream()
+                .flatMap(key -> key instanceof Expression.Row row ? row.fields().stream() : Stream.of(key))
+                .toList();
+    }
+
+    private Scalar bindGroupKey(Expression expression, List<Scalar> having) {
+        int index = findGroupTarget(expression);
         if (index < 0) {
             Scalar key = block.bindAt(
                     SelectBlock.Position.GROUP_KEY,

@@ -133,6 +133,12 @@ final class SourcePlanner {
                 && (!mustRunOnce || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE))) {
             return direct;
         }
+        if (!mustRunOnce
+                && binder.volatileSources.isVolatile(source)
+                && !binder.volatileSources.hasVolatileColumn(source, Source.collectSlots(keys))
+                && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)) {
+            return direct;
+        }
         BitSet outerSlots = Source.unite(source.dependencies, Source.collectSlots(Source.concatenate(local, keys)));
         boolean isFirstUseDirect = !isJoinInner
                 && (!binder.volatileSources.isVolatile(source) || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE));

@@ -184,12 +184,7 @@ public final class StatementPlanner {
     public DdlSupport.QueryDescription describeQuery(Query query) {
         binder.isViewQuery = true;
         BoundQuery bound = binder.queries.bindQuery(query, Scope.EMPTY).resolveUnknowns(binder);
-        return new DdlSupport.QueryDescription(
-                bound.columns().stream().map(NamedValue::toResultColumn).toList(),
-                List.copyOf(binder.dependencies),
-                binder.relationOids,
-                binder.starExpansions,
-                binder.coercions.dateTimeLiterals);
+        return binder.describeQuery(bound.columns());
     }
 
     /** Returns what the names in statement denote, whatever the privileges are. */

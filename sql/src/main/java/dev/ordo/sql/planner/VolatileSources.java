@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.ordo.sql.executor.HashLookup;
 import dev.ordo.sql.executor.Operator;
 import dev.ordo.sql.executor.Scalar;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -57,6 +58,15 @@ final class VolatileSources {
     /** Returns whether anything in source is volatile, even a condition. */
     boolean hasVolatileItem(Source source) {
         return contains(source, items::contains);
+    }
+
+    /** Returns whether source computes one of slots, possibly from a volatile column. */
+    boolean hasVolatileColumn(Source source, BitSet slots) {
+        return contains(
+                source,
+                part -> part instanceof Source.Projection projection
+                        && Source.collectSlots(projection.slots).intersects(slots)
+                        && isVolatile(projection));
     }
 
     private boolean contains(Source source, Predicate<Source> predicate) {

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.RoutineBody;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,19 @@ final class RowVariables {
     /** A variable, and the version of the relation whose columns it has. */
     record RowVariable(Variable variable, Relation relation) {}
 
+    private record RowValue(Relation relation, @Nullable Object value) {
+        /** Returns the field for column of current, or null. */
+        @Nullable
+        TypedValue findField(Relation current, Column column) {
+            int index = Iterables.indexOf(
+                    relation.columns(),
+                    old -> relation.oid() == current.oid()
+                            ? old.id() == column.id()
+                            : old.name().equals(column.name()));
+            return index < 0 ? null : new TypedValue(RoutineBody.getRowType(relation), value).getField(index);
+        }
+    }
+
     private final Activation activation;
     private final Catalog declarationCatalog;
 
@@ -26,6 +40,9 @@ final class RowVariables {
     private Map<Integer, RowVariable> variables;
 
     private boolean hasChangedType;
+
+    /** By the variable's index: its state before it was first converted, for DDL that an exception undoes. */
+    private Map<Integer, RowValue> originalValues = Map.of();
 
     RowVariables(Activation activation, Compilation compilation) {
         this.activation = activation;
@@ -54,6 +71,9 @@ final class RowVariables {
 
     /** Gives variable, whose value is about to be replaced, the current columns. */
     void prepareAssignment(Variable variable) {
+        if (!originalValues.isEmpty()) {
+            originalValues.remove(variable.index());
+        }
         RowVariable row = hasCatalogChanged() ? variables.get(variable.index()) : null;
         Relation current = row == null ? null : findChangedRelation(row);
         if (row != null && current != null) {
@@ -80,14 +100,17 @@ final class RowVariables {
     }
 
     private @Nullable Object convertValue(RowVariable row, Relation current) {
-        TypedValue old = new TypedValue(RoutineBody.getRowType(row.relation), activation.values[row.variable.index()]);
-        if (old.value() == null) {
+        RowValue old = new RowValue(row.relation, activation.values[row.variable.index()]);
+        if (old.value == null) {
             return null;
         }
+        originalValues = new HashMap<>(originalValues);
+        RowValue original = originalValues.computeIfAbsent(row.variable.index(), _ -> old);
         List<@Nullable Object> fields = new ArrayList<>();
         for (Column column : current.columns()) {
-            int index = Iterables.indexOf(row.relation.columns(), oldColumn -> oldColumn.id() == column.id());
-            fields.add(index < 0 ? null : old.getField(index).convert(column.type(), activation.execution));
+            TypedValue field = old.findField(current, column);
+            field = field != null ? field : original.findField(current, column);
+            fields.add(field == null ? null : field.convert(column.type(), activation.execution));
         }
         return fields;
     }
