@@ -1,0 +1,15 @@
+# A large COPY is not staged if Sync arrives late
+
+Status: open
+
+Found by the review of [an earlier fix](bug-late-sync-refuses-hold-cursor.md).
+
+Symptom: in the extended protocol, a COPY of over 32 MiB into an empty table is staged only if Sync arrives together with Execute.
+Otherwise it is one transaction, to which the size limit applies.
+
+Cause: `CopyLoad` selects its strategy at Execute. It cannot wait for the next message, because the client may wait for
+CopyInResponse first.
+
+Fix: none.
+
+Test: `OpenSessionBugsTest.largeCopyIsStagedIfSyncArrivesLate`, which is expected to fail.
