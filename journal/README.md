@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each design decision: the problem, the options with their numbers, and what failed.
+One entry for each design decision: the problem, the options with their numbers, and what failed. One for [each bug](#bugs).
 
 ## Foundations
 
@@ -98,3 +98,259 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Rejoins and restarts on nine machines](rejoin-runs.md)
 - [The peak at 40 GB on nine machines](full-size-runs.md)
 - [BenchBase: TPC-C and SEATS](benchbase.md)
+
+## Bugs
+
+### Open
+
+- [A MAXVALUE below a reserved block is refused](bug-maxvalue-below-reserved-block-is-refused.md)
+- [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
+- [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
+- [A cap of all links in two steps ends leases](bug-k48-link-cap-in-two-steps.md)
+- [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
+- [A deferred NOT VALID key fails on an older orphan](bug-deferred-not-valid-key-fails-on-orphan.md)
+- [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
+- [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
+- [A large COPY is not staged if Sync arrives late](bug-late-sync-prevents-staged-copy.md)
+- [A large transaction delays others while a change stream is captured](bug-k52-large-transaction-delays-others.md)
+- [A locking portal with side effects returns changed rows](bug-locking-portal-with-side-effects-returns-changed-rows.md)
+- [A migration's unreplayable expression conflicts with every writer](bug-migration-check-aborts-beside-writer.md)
+- [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
+- [A rollback of setval repeats later sequence values](bug-rollback-of-setval-repeats-values.md)
+- [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)
+- [A row that changes in memory is served](bug-memory-error-changes-row.md)
+- [A site three links from the sequencer counts as cut off](bug-k45-site-three-links-away.md)
+- [A sudden cap of all links ends leases](bug-k35-sudden-link-cap.md)
+- [A unique index of 0.1.0 on AT TIME ZONE 'MSK' accepts a duplicate](bug-unique-msk-index-accepts-duplicate.md)
+- [COPY of a PostgreSQL dump removes a leading U+FEFF](bug-postgres-dump-loses-leading-bom.md)
+- [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
+- [Large payloads on links under 1 Mbit/s end leases](bug-k51-chunks-on-slow-links-end-leases.md)
+- [Many large rows on slow links end leases](bug-large-rows-on-slow-links-end-leases.md)
+- [On slightly slow links, clients queue and nothing is refused](bug-k49-late-refusals-on-slow-links.md)
+- [One site with capped links causes errors at the others](bug-k50-one-capped-site-slows-others.md)
+- [The LIMIT of a locking cursor counts skipped rows](bug-locking-cursor-limit-counts-changed-rows.md)
+- [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
+- [Transactions of 240 MB end the leases](bug-concurrent-large-transactions-stall-sales.md)
+- [`pg_restore --jobs` can fail to create indexes and constraints](bug-parallel-restore-omits-indexes.md)
+- [pg_dump omits the stored values under SET EXPRESSION ... NOT VALID](bug-dump-loses-values-under-unvalidated-expression.md)
+
+### Fixed
+
+- [%ROWTYPE kept the old columns](bug-rows-rowtype-after-alter-table-in-block.md)
+- [A %ROWTYPE variable lost fields after DDL](bug-rowtype-variable-loses-fields.md)
+- [A CALL that wrote nothing committed the request id](bug-request-id-taken-by-read-only-call.md)
+- [A COPY's notices had no limit](bug-copy-notices-are-unbounded.md)
+- [A COPY's trigger events exhausted the heap](bug-copy-trigger-events-exhaust-heap.md)
+- [A DELETE before a TRUNCATE stopped a subscriber](bug-truncate-after-delete-stops-subscriber.md)
+- [A DELETE beside REPLICA IDENTITY FULL exhausted every heap](bug-published-delete-crashes-all-sites.md)
+- [A RETURN body depended on its caller's settings](bug-body-depends-on-caller-settings.md)
+- [A RETURN or BEGIN ATOMIC body was bound again at each call](bug-standard-body-binds-again.md)
+- [A `RETURN` or `BEGIN ATOMIC` body kept a schema's former name](bug-schema-rename-breaks-return-body.md)
+- [A `jsonb` index made its table unwritable at sites of 0.1.0](bug-upgrade-jsonb-key-blocks-old-sites.md)
+- [A backward clock step stops the cluster](bug-backward-clock-step-stops-cluster.md)
+- [A batch of updates with long IN lists never committed](bug-filtered-updates-never-commit.md)
+- [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
+- [A call that wrote only in replay committed without its request id](bug-request-id-omitted-from-replayed-call.md)
+- [A capitalized CSV header in another order swapped columns](bug-import-swaps-columns-under-capitalized-header.md)
+- [A cascade ran without a search path](bug-error-cascade-runs-without-search-path.md)
+- [A chained replica drops open requests](bug-chained-replica-drops-requests.md)
+- [A column merged by USING lost its scale](bug-k16-using-column-loses-scale.md)
+- [A committed transaction was answered with 53200](bug-committed-transaction-reports-53200.md)
+- [A committed update answered XX000](bug-committed-update-reports-enum-error.md)
+- [A correlated subquery repeated its random choice](bug-correlated-random-choice-repeats.md)
+- [A cursor WITH HOLD followed later settings](bug-hold-cursor-keeps-settings.md)
+- [A cursor omitted rows after a failed FETCH](bug-cursor-skips-rows-after-failed-fetch.md)
+- [A cut-off site answered `SHOW ordo.seqno` unmarked](bug-show-seqno-unmarked-at-cut-off-site.md)
+- [A damaged block at start-up causes a crash loop](bug-damaged-block-crash-loop.md)
+- [A dead site keeps an advisory lock](bug-dead-site-keeps-advisory-lock.md)
+- [A dump and its restore removed a leading U+FEFF](bug-dump-round-trip-strips-bom.md)
+- [A dump cut a `char(n)` default to one character](bug-dump-truncates-char-default.md)
+- [A fast clock stops a stamper](bug-fast-clock-stops-stamper.md)
+- [A former only voter deposes the majority](bug-reverted-sole-voter-deposes-majority.md)
+- [A former owner kept its privileges](bug-former-owner-keeps-privileges.md)
+- [A function captured a call in a stored definition](bug-replaced-function-captures-stored-call.md)
+- [A function's result was exempt like an escrow column](bug-function-result-escapes-certification.md)
+- [A joined volatile subquery ran for each row](bug-rows-random-window-recomputed-in-join.md)
+- [A kill during a log write stops a bare majority for 60 s](bug-kill-during-log-write-stops-majority.md)
+- [A large deferred check never committed](bug-deferred-foreign-key-never-commits.md)
+- [A literal before BETWEEN lost its time of day](bug-rows-string-literal-compared-with-two-types.md)
+- [A lock before the first read got 40001 after a migration](bug-lock-taken-first-gets-40001.md)
+- [A lock during a scan missed the previous holder's writes](bug-advisory-lock-in-scan-reads-old-row.md)
+- [A lock moved the snapshot past DDL on a joined table](bug-lock-moves-snapshot-past-joined-table.md)
+- [A lock moved the snapshot under a candidate of SKIP LOCKED](bug-skip-locked-with-advisory-lock-loses-update.md)
+- [A lock moved the snapshot without a check](bug-advisory-lock-moves-snapshot-unchecked.md)
+- [A lock without a wait missed the previous holder's writes](bug-lock-holder-misses-predecessor.md)
+- [A migration in a DO block omitted unrelated reads under load](bug-do-block-migration-under-load-loses-updates.md)
+- [A migration in a DO block omitted unrelated reads](bug-do-block-migration-loses-update.md)
+- [A migration of 60 tables never committed](bug-migration-of-many-tables-never-commits.md)
+- [A migration with a new owner or schema failed internally](bug-migration-with-new-owner-fails.md)
+- [A non-ASCII ORDO_PASSWORD was replaced in the C locale](bug-init-replaces-non-ascii-password.md)
+- [A parameter could not have a type that its transaction had created](bug-parameter-of-new-type-fails.md)
+- [A parameter with two uses took the first type](bug-accepted-parameter-with-inconsistent-types.md)
+- [A peer's damaged log record blocks a rejoin](bug-damaged-log-record-blocks-rejoin.md)
+- [A portal returned later and rolled-back rows](bug-portal-returns-later-and-rolled-back-rows.md)
+- [A prepared statement returned values under the wrong names](bug-prepared-statement-swaps-columns.md)
+- [A raised failure timeout blocks the rejoin](bug-raised-failure-timeout-blocks-rejoin.md)
+- [A read-only savepoint left a transaction without a read set](bug-read-only-savepoint-loses-commit.md)
+- [A readmitted site blocks a bare majority](bug-readmitted-site-blocks-majority.md)
+- [A record of the wrong shape was padded or cut](bug-accepted-record-shape-mismatch.md)
+- [A record result became NULLs](bug-rows-record-result-becomes-nulls.md)
+- [A recursive modification could overflow the stack before its depth limit](bug-recursive-modification-overflows-stack.md)
+- [A reload after TRUNCATE stalled all sites](bug-truncate-and-reload-stalls-apply.md)
+- [A removal that must be refused applies later](bug-site-removal-applies-after-failure.md)
+- [A removed site's checkpoint causes a false fork](bug-checkpoint-of-removed-site-causes-false-fork.md)
+- [A replay over deleted rows stalls all sites](bug-replay-over-deleted-rows-stalls-all-sites.md)
+- [A replica that is ahead of a forced recovery hangs](bug-replica-ahead-after-recovery.md)
+- [A reset of an unseen escrow row became a difference](bug-escrow-reset-becomes-difference.md)
+- [A restarted statement could deadlock on an inherited lock](bug-inherited-lock-deadlocks.md)
+- [A restore followed the history that recover-majority had discarded](bug-archive-restores-discarded-history.md)
+- [A restore left the tables of an ordinary owner empty](bug-dump-restore-loses-rows-of-ordinary-owner.md)
+- [A restored cluster repeated stream positions](bug-restore-reuses-stream-positions.md)
+- [A restored view returned one row of nulls](bug-dump-leaves-placeholder-view.md)
+- [A retry behind a lock saw its own commit](bug-request-retry-after-lock-sees-own-commit.md)
+- [A retry got 23505 on its first attempt's row](bug-request-retry-gets-unique-violation.md)
+- [A reused `ordo init` directory loses a commit](bug-reused-init-directory-loses-commit.md)
+- [A rewrite duplicated a subscriber's rows](bug-rewrite-duplicates-subscriber-rows.md)
+- [A rewrite of a referenced table stopped a subscriber](bug-parent-rewrite-stops-subscriber.md)
+- [A rewrite that was sent as updates still truncated empty tables](bug-rewrite-beside-empty-child-stops-subscriber.md)
+- [A rewrite with unchanged keys was not sent as updates](bug-rewrite-with-unchanged-keys-is-not-streamed.md)
+- [A rollback took sequence values back](bug-sequence-values-repeat-after-rollback.md)
+- [A rolled-back site skips the wait for absent voters](bug-rolled-back-site-skips-the-wait.md)
+- [A row with a long text form killed each site that streamed it](bug-wide-text-row-crashes-stream-sites.md)
+- [A setval beside two updates stopped a subscriber](bug-change-stream-order-stops-subscriber.md)
+- [A site that was down during the upgrade from 0.1.0 ran under neither release](bug-upgrade-halts-site-that-was-down.md)
+- [A site with a smaller heap crashed at every start](bug-smaller-heap-crash-loop.md)
+- [A slot that was created during a large DELETE exhausted every heap](bug-new-slot-during-delete-crashes-all-sites.md)
+- [A slow clock delayed a slot's failover](bug-slow-clock-blocks-slot-failover.md)
+- [A staged COPY in a block checked a deferred key early](bug-staged-copy-checks-deferred-key-early.md)
+- [A staged COPY refused its own last part](bug-staged-copy-refuses-its-last-part.md)
+- [A staged COPY saw a new snapshot and time in each part](bug-staged-copy-is-not-serializable.md)
+- [A start before the archive's volume was mounted left a silent gap](bug-archive-silent-gap-after-restart.md)
+- [A strict read after Parse and Flush was outdated](bug-strict-read-after-prepare-is-outdated.md)
+- [A subquery of equal text removed a view's filter](bug-rows-equal-subquery-text-drops-filter.md)
+- [A subscriber never left a cut-off site](bug-subscriber-stays-at-cut-off-site.md)
+- [A successful dump did not restore](bug-dump-is-not-restorable.md)
+- [A table's expressions ignored the search path](bug-rows-definition-ignores-search-path.md)
+- [A torn sector loses a commit](bug-damaged-sector-loses-commit.md)
+- [A transaction left its imported snapshot](bug-imported-snapshot-moves.md)
+- [A view of 0.1.0 failed after the upgrade](bug-upgrade-breaks-star-view.md)
+- [A view of a whole row depended on every column](bug-rows-whole-row-view-after-column-change.md)
+- [A view with * over a USING join was refused](bug-error-view-star-with-using.md)
+- [A view's volatile function ran for unselected rows](bug-rows-volatile-view-column-runs-for-all-rows.md)
+- [A volatile function in FROM ran twice](bug-rows-volatile-function-in-from-runs-twice.md)
+- [A volatile key was evaluated twice](bug-rows-volatile-key-evaluated-twice.md)
+- [ADD COLUMN shifted a view's columns](bug-rows-view-columns-shift-after-add-column.md)
+- [AND CHAIN lost the access mode after an error](bug-rows-and-chain-after-error.md)
+- [About one in 400 asyncpg logins failed](bug-asyncpg-login-fails-on-nonce.md)
+- [After RENAME COLUMN, a BEGIN ATOMIC body deleted every row](bug-renamed-column-makes-body-delete-all-rows.md)
+- [An UPDATE of no row in WITH left the request id set](bug-request-id-survives-update-in-with.md)
+- [An absent site cannot copy from added sites](bug-absent-site-cannot-copy-from-added-sites.md)
+- [An array function blocked an event loop](bug-array-function-blocks-event-loop.md)
+- [An early abort gave a false 23505](bug-early-abort-false-unique-violation.md)
+- [An early abort showed the values of a transaction that never committed](bug-early-abort-exposes-lost-transaction.md)
+- [An empty "char" stopped a binary subscriber](bug-empty-char-stops-binary-subscriber.md)
+- [An enum parameter stored the wrong label](bug-enum-parameter-uses-wrong-labels.md)
+- [An escrow checkout with a subquery got 40001](bug-escrow-read-with-subquery-aborts.md)
+- [An escrow read with an adaptive plan counted for all rows](bug-escrow-read-counts-for-unscanned-rows.md)
+- [An escrow row that a cursor had not delivered counted as read](bug-escrow-reset-of-unfetched-row.md)
+- [An escrow update of several rows aborted](bug-escrow-multi-row-update-aborts.md)
+- [An import left the sequences of a quoted dump at 1](bug-import-quoted-dump-leaves-sequence.md)
+- [An index function changed the administrator's search path](bug-index-build-changes-search-path.md)
+- [An index of 0.1.0 on AT TIME ZONE 'MSK' missed rows](bug-upgrade-invalidates-msk-index.md)
+- [An index on a cast made its column NULL](bug-rows-index-on-identity-cast.md)
+- [An interrupted restore stops the majority](bug-interrupted-restore-stops-majority.md)
+- [An outdated clean stop file loses a commit](bug-outdated-clean-stop-file-loses-commit.md)
+- [An unprepared query failed beside ADD COLUMN](bug-unprepared-query-fails-beside-add-column.md)
+- [An unreadable first sector is never repaired](bug-unreadable-first-sector-never-repaired.md)
+- [An unreadable sector is never repaired](bug-unreadable-sector-never-repaired.md)
+- [An update of no row before a lock wait was not certified](bug-empty-update-before-lock-is-not-certified.md)
+- [An upgraded site aborted a replay that passed NULL to `set_config`](bug-upgrade-aborts-replay-with-null-set-config.md)
+- [CURRENT_TIMESTAMP(0) in a RETURN body failed](bug-body-with-timestamp-precision-fails.md)
+- [Certification scanned large rows again](bug-certification-of-large-rows-stalls-all-sites.md)
+- [Colliding array hashes exceeded the replay budget](bug-replay-hash-collisions.md)
+- [Compression training exhausts the heap](bug-model-training-exhausts-heap.md)
+- [Concurrent reads of one large `jsonb` row exhausted the heap](bug-concurrent-jsonb-reads-exhaust-heap.md)
+- [DDL at an upgraded site crashed the sites of 0.1.0](bug-upgrade-ddl-crashes-old-sites.md)
+- [DECLARE WITH HOLD depended on how the request was split](bug-late-sync-refuses-hold-cursor.md)
+- [DISTINCT over a deleting WITH query lost a row](bug-rows-distinct-over-deleting-with-query.md)
+- [DROP TABLE of a large table stalls write-behind](bug-drop-table-stalls-write-behind.md)
+- [Damaged store metadata prevents every start](bug-damaged-store-metadata-blocks-start.md)
+- [Deferred checks exhausted the heap](bug-deferred-checks-exhaust-heap.md)
+- [Deleting duplicates and adding a primary key deleted a subscriber's live row](bug-migration-delete-uses-new-key.md)
+- [Draws after ALTER SEQUENCE exhausted a small range](bug-altered-sequence-is-exhausted-early.md)
+- [EXECUTE of a long text exhausted the heap](bug-dynamic-sql-exhausts-heap.md)
+- [Escrow sales were lost under several search paths](bug-escrow-sale-lost-across-schemas.md)
+- [FOR UPDATE with a fetch size returned deleted rows](bug-fetch-size-locks-changed-rows.md)
+- [INSERT ... SELECT evaluated in the wrong order](bug-rows-insert-select-evaluation-order.md)
+- [In strict mode, a conflict was reported as a cut-off site](bug-strict-mode-conflict-reports-cut-off.md)
+- [Invalid times and intervals had a value](bug-k9-invalid-time-input-accepted.md)
+- [Lasting write errors end the process](bug-write-errors-end-the-process.md)
+- [Lock waiters took all workers](bug-lock-waiters-block-unlock.md)
+- [Many TRUNCATEs in one transaction stalled all sites](bug-many-truncates-stall-all-sites.md)
+- [Many consumers of one large row exhausted the heap](bug-consumers-of-large-rows-crash-site.md)
+- [Mixed releases decided one replay differently](bug-mixed-releases-replay-diverges.md)
+- [Moved data directories stop the cluster](bug-k45-moved-directories-stop-the-cluster.md)
+- [ON CONFLICT updated a row that its own trigger had changed](bug-k13-upsert-updates-row-of-own-trigger.md)
+- [One conflict halted a cluster that was restored from a backup of 0.1.0](bug-restored-old-backup-halts-sites.md)
+- [One session's search path changed the column names of others](bug-shared-plan-mislabels-columns.md)
+- [One stalled upload blocked all large messages](bug-stalled-upload-blocks-large-messages.md)
+- [Parse alone started the idle transaction timeout](bug-prepare-starts-idle-transaction-timeout.md)
+- [Prepared statements on a view exhausted the heap](bug-prepared-view-statements-exhaust-heap.md)
+- [RELEASE kept a savepoint's read-only mode](bug-release-savepoint-ends-read-only.md)
+- [RENAME COLUMN changed the rows of a view](bug-rows-view-rebinds-after-rename.md)
+- [RENAME VALUE left an index stale](bug-rows-enum-text-index-after-rename.md)
+- [RETURN NEXT of a null row gave NULL](bug-rows-return-next-null-row.md)
+- [ROLLBACK TO was refused after a change of the request id or read mode](bug-rollback-to-savepoint-refused.md)
+- [ROW_COUNT was wrong](bug-rows-row-count-diagnostic.md)
+- [Reads miss own commits after a machine's suspension](bug-own-commit-missing-after-suspension.md)
+- [Reads miss own commits after two processes shared a replica id](bug-replica-takeover-misses-own-commit.md)
+- [Reads miss own commits at a site with a lost site's id](bug-readded-site-misses-own-commit.md)
+- [Renaming a publication dropped the unsent changes](bug-publication-rename-skips-changes.md)
+- [Renaming or dropping a role orphaned its request ids](bug-request-id-after-role-rename.md)
+- [Replay of SKIP LOCKED ignored claims](bug-skip-locked-replay-ignores-claims.md)
+- [Retaking a lost transaction lock succeeded](bug-lost-transaction-lock-is-retaken.md)
+- [SET (a, b) = (SELECT ...) ran its subquery for each column](bug-rows-multiple-column-assignment-repeats-subquery.md)
+- [SET ROLE outlived the revocation of the membership](bug-set-role-outlives-revocation.md)
+- [Session and slot functions ignored SECURITY DEFINER](bug-site-functions-ignore-function-owner.md)
+- [Some statements lacked PostgreSQL's privilege checks](bug-missing-privilege-checks.md)
+- [Statements queued for workers without a bound](bug-k44-statements-queue-for-workers.md)
+- [The backup of a crashed site lacked acknowledged commits](bug-offline-backup-lacks-commits.md)
+- [The backup of a crashed site was refused as damaged](bug-offline-backup-fails-after-crash.md)
+- [The catalog had no limit](bug-large-catalog-halts-all-sites.md)
+- [The change stream skipped new commits after recover-majority](bug-recover-majority-skips-new-commits.md)
+- [The first site of a grown cluster exits on a damaged store](bug-grown-cluster-first-site-exits.md)
+- [The first slot copied a large enum for each published table](bug-slot-creation-with-large-enum-halts-all-sites.md)
+- [The idle timeout ended a client that was reading](bug-idle-timeout-ends-reading-client.md)
+- [The last site quarantines the only copy](bug-last-site-quarantines-only-copy.md)
+- [The plan cache exhausted the heap](bug-plan-cache-exhausts-heap.md)
+- [The upgrade from 0.1.0 forgot request ids and locks](bug-upgrade-forgets-ids-and-locks.md)
+- [Transient read errors quarantine all stores](bug-transient-read-errors-quarantine-all-sites.md)
+- [Two archives did not fill each other's damage](bug-archives-do-not-fill-each-other.md)
+- [Two kinds of read under a lock were not compared](bug-lock-holder-reads-outdated-row.md)
+- [Two volatile keys of equal text got one value](bug-equal-volatile-group-keys-are-merged.md)
+- [USING could not read a column that its statement drops](bug-error-alter-table-subcommand-order.md)
+- [Undoing ALTER SEQUENCE ... CACHE took values back](bug-sequence-repeats-after-undone-alter.md)
+- [Undone escrow writes made a commit exceed the payload limit](bug-escrow-capture-exceeds-payload-limit.md)
+- [Widening a column left an expression index stale](bug-rows-expression-index-after-widening.md)
+- [Widening a numeric primary key made every key NULL](bug-rows-numeric-primary-key-widened.md)
+- [`'now'` in a parameter or a COPY field was the wall clock](bug-now-input-is-wall-clock.md)
+- [`RETURNING *` returned values under the wrong names](bug-prepared-query-swaps-columns.md)
+- [`keep-store` does not start the site](bug-keep-store-does-not-start-site.md)
+- [`now()` was not the time of BEGIN](bug-now-is-time-of-begin.md)
+- [`pg_dump` failed in every archive format](bug-pg-dump-archive-formats-fail.md)
+- [`pg_restore --jobs` left large tables empty](bug-parallel-restore-leaves-table-empty.md)
+- [`set_config('ordo.client_id', ...)` in a block lost read-your-writes](bug-client-id-set-config-misses-own-commit.md)
+- [`set_config` with NULL kept the setting](bug-set-config-null-keeps-request-id.md)
+- [asyncpg's `fetchval()` aborted on a hot row](bug-fetchval-aborts-on-hot-row.md)
+- [currval followed the aborted attempt of a restarted statement](bug-currval-follows-aborted-attempt.md)
+- [engine.skip_seqno could not pass two failing entries](bug-second-skip-undoes-first.md)
+- [lastval went back after a replay](bug-lastval-goes-back-after-replay.md)
+- [nextval decreased after an undone ALTER SEQUENCE](bug-sequence-decreases-after-undone-alter.md)
+- [nextval repeated values after ALTER SEQUENCE](bug-altered-sequence-repeats-values.md)
+- [ordo import ignored --date-order in the schema](bug-import-ignores-date-order-in-schema.md)
+- [ordo import refused schemas that name session functions](bug-import-refuses-session-functions.md)
+- [pg_dump left three more kinds of name unqualified](bug-dump-leaves-names-unqualified.md)
+- [pgjdbc's CallableStatement failed with an OUT parameter](bug-callable-statement-fails.md)
+- [pgjdbc's own retry lost the request id](bug-request-id-lost-in-driver-retry.md)
+- [recover-majority at two survivors at once split them](bug-concurrent-recover-majority-splits-survivors.md)
+- [reset-password reported success and changed nothing](bug-reset-password-on-replica.md)
