@@ -16,3 +16,6 @@ Rejected: marking all slots as lost, which also stops the consumers that were no
 Cost: until a consumer confirms a position after the gap, a lag computed by subtraction includes it. `safe_wal_size` does not.
 
 Test: `ForcedViewSlotTest`.
+
+What remains, from reading: below cluster version 4 the positions cannot jump, so a consumer that creates its slot again and passes its
+old position can still skip commits. No test shows that.
