@@ -115,6 +115,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A large transaction delays others while a change stream is captured](bug-k52-large-transaction-delays-others.md)
 - [A locking portal with side effects returns changed rows](bug-locking-portal-with-side-effects-returns-changed-rows.md)
 - [A migration's unreplayable expression conflicts with every writer](bug-migration-check-aborts-beside-writer.md)
+- [A power loss that tears a log's header and its tail at a majority stops the cluster](bug-torn-header-and-tail-halt-cluster.md)
+- [A replica drops commits while it sends large rows](bug-replica-drops-commits-beside-large-rows.md)
 - [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
 - [A rollback of setval repeats later sequence values](bug-rollback-of-setval-repeats-values.md)
 - [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)

@@ -2,6 +2,7 @@ package dev.ordo.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,13 @@ class TornPageTest {
     void keepsRecordsWhenHeaderIsTorn() throws IOException {
         Arrays.fill(contentAfterThirdSync, 0, Segment.PAGE_BYTES, (byte) -1);
         assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
+    }
+
+    @Test
+    void keepsSyncedRecordsWhenHeaderAndUnsyncedGroupAreTorn() {
+        Arrays.fill(contentAfterThirdSync, 0, Segment.PAGE_BYTES, (byte) -1);
+        Arrays.fill(contentAfterThirdSync, 3 * Segment.PAGE_BYTES, 4 * Segment.PAGE_BYTES, (byte) -1);
+        ExpectedFailure.assertStillFails("segment-1", () -> assertRecovery(contentAfterThirdSync, List.of(1, 2), true));
     }
 
     @Test

@@ -2,11 +2,14 @@ package dev.ordo.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.transport.BulkChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class UpstreamLinkTest {
@@ -41,5 +44,26 @@ class UpstreamLinkTest {
         List<Integer> payloadIds = new ArrayList<>();
         link.offerChannel(new FeedChannel(new RecordingChannel(payloadIds)));
         assertThat(payloadIds).containsExactly(2, 3);
+    }
+
+    @Test
+    void sendsAPayloadThatFoundTheBufferFull() {
+        List<Integer> payloadIds = new ArrayList<>();
+        BulkChannel recorder = new RecordingChannel(payloadIds);
+        AtomicBoolean isFull = new AtomicBoolean(true);
+        UpstreamLink link = new UpstreamLink(1, Duration.ofHours(1));
+        link.offerChannel(new FeedChannel(Reflection.newProxy(BulkChannel.class, (_, method, arguments) -> {
+            if (method.getName().equals("send") && isFull.get()) {
+                throw new IOException("the buffer is full");
+            }
+            return method.invoke(recorder, arguments);
+        })));
+        link.submitOwnPayload(new byte[] {1});
+        isFull.set(false);
+        link.submitOwnPayload(new byte[] {2});
+
+        ExpectedFailure.assertStillFails(
+                "payloadIds=[2]",
+                () -> assertThat(payloadIds).as("payloadIds=%s", payloadIds).containsExactly(1, 2));
     }
 }
