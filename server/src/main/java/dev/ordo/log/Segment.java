@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.zip.CRC32C;
 
@@ -17,6 +18,9 @@ import java.util.zip.CRC32C;
  *
  * <p>Each synced group of records is followed by the end mark, an empty record that the next group overwrites. A checksum
  * after the sync mark says that the segment has end marks; those of releases up to 0.2.0 have none.
+ *
+ * <p>The padding of a group ends with a copy of the sync mark that was current when the group was written. The copies stand
+ * in for a header that a power loss has torn.
  */
 final class Segment {
     static final int SYNC_MARK_BYTES = Long.BYTES + Integer.BYTES;
@@ -92,10 +96,10 @@ final class Segment {
                 .flip();
     }
 
-    long decodeSyncMark(ByteBuffer mark) throws CorruptionException {
-        if (mark.remaining() < SYNC_MARK_BYTES || !mark.equals(encodeSyncMark(mark.getLong(0)))) {
-            throw new CorruptionException("the header of %s fails its checksum".formatted(file));
-        }
-        return mark.getLong(0);
+    /** Returns nothing if {@code mark} fails its checksum. */
+    OptionalLong decodeSyncMark(ByteBuffer mark) {
+        return mark.remaining() == SYNC_MARK_BYTES && mark.equals(encodeSyncMark(mark.getLong(0)))
+                ? OptionalLong.of(mark.getLong(0))
+                : OptionalLong.empty();
     }
 }

@@ -9,6 +9,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a segment in order, on a file descriptor of its own. */
@@ -49,8 +50,25 @@ final class SegmentReader implements Closeable {
 
     /** Returns the seqno after the last record that is known to have been durable. */
     long readSyncMark() throws IOException {
+        return readSyncMarkAt(0)
+                .orElseThrow(
+                        () -> new CorruptionException("the header of %s fails its checksum".formatted(segment.file)));
+    }
+
+    /** Returns the highest sync mark at the end of any page, also beyond an invalid record. */
+    OptionalLong findLatestSyncMarkCopy() throws IOException {
+        OptionalLong latest = OptionalLong.empty();
+        for (long endOffset = fileBytes - fileBytes % Segment.PAGE_BYTES;
+                latest.isEmpty() && endOffset > Segment.FIRST_RECORD_OFFSET;
+                endOffset -= Segment.PAGE_BYTES) {
+            latest = readSyncMarkAt(endOffset - Segment.SYNC_MARK_BYTES);
+        }
+        return latest;
+    }
+
+    private OptionalLong readSyncMarkAt(long fileOffset) throws IOException {
         ByteBuffer mark = ByteBuffer.allocate(Segment.SYNC_MARK_BYTES);
-        channel.read(mark, 0);
+        channel.read(mark, fileOffset);
         return segment.decodeSyncMark(mark.flip());
     }
 

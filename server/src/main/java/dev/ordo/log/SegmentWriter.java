@@ -17,6 +17,7 @@ final class SegmentWriter implements Closeable {
 
     private long endMarkOffset = Segment.FIRST_RECORD_OFFSET;
     private long nextSeqno;
+    private long syncMark;
     /** The offset after the last record, written or buffered. */
     private long endOffset = Segment.FIRST_RECORD_OFFSET;
 
@@ -40,6 +41,18 @@ final class SegmentWriter implements Closeable {
 
     long getEndOffset() {
         return endOffset;
+    }
+
+    /** Extends the next record to the end of a page, with zeros and a copy of the sync mark. */
+    byte[] padRecord(byte[] record) {
+        int minLength = record.length + Segment.SYNC_MARK_BYTES;
+        int length =
+                minLength + Math.floorMod(-(endOffset + Segment.RECORD_HEADER_BYTES + minLength), Segment.PAGE_BYTES);
+        return ByteBuffer.allocate(length)
+                .put(record)
+                .position(length - Segment.SYNC_MARK_BYTES)
+                .put(segment.encodeSyncMark(syncMark))
+                .array();
     }
 
     void appendRecord(byte[] record) throws IOException {
@@ -79,6 +92,7 @@ final class SegmentWriter implements Closeable {
     }
 
     private void writeSyncMark() throws IOException {
+        syncMark = nextSeqno;
         StateFile.writeFully(channel, segment.encodeSyncMark(nextSeqno), 0);
     }
 

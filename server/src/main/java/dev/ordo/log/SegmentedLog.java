@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,24 +99,29 @@ public final class SegmentedLog implements Closeable {
             channel.force(false);
             boolean isLast = endSeqno == Long.MAX_VALUE;
             long durableEndSeqno;
-            CorruptionException headerDamage = null;
+            boolean isHeaderTorn = false;
+            CorruptionException missingSyncMark = null;
             try {
                 durableEndSeqno = isLast ? reader.readSyncMark() : endSeqno;
             } catch (CorruptionException exception) {
-                // Each sync rewrites the header, so a power loss can tear it. The end mark then shows that no record is
-                // lost.
-                headerDamage = exception;
-                durableEndSeqno = segment.firstSeqno;
+                // Each sync rewrites the header, so a power loss can tear it.
+                isHeaderTorn = true;
+                OptionalLong copy = reader.findLatestSyncMarkCopy();
+                missingSyncMark = copy.isPresent() ? null : exception;
+                durableEndSeqno = copy.orElse(segment.firstSeqno);
             }
             while (nextSeqno < endSeqno) {
                 long offset = reader.getOffset();
                 byte[] record = nextSeqno < durableEndSeqno ? reader.readRecord() : reader.tryReadRecord();
                 if (record == null) {
                     if (!reader.isAtEndMark()) {
-                        if (headerDamage != null) {
-                            throw headerDamage;
+                        if (missingSyncMark != null) {
+                            throw missingSyncMark;
                         }
-                        hasInvalidTail = reader.usesEndMarks();
+                        hasInvalidTail = isHeaderTorn || reader.usesEndMarks();
+                    }
+                    if (isHeaderTorn) {
+                        StateFile.writeFully(channel, segment.encodeEndMarkFlag(), Segment.SYNC_MARK_BYTES);
                     }
                     channel.force(false);
                     // The recovered tail will be reported as durable, so damage to it must be detected from now on.
@@ -179,7 +184,7 @@ public final class SegmentedLog implements Closeable {
     }
 
     /**
-     * As {@link #append}, but extends the record with zeros to the end of its page; reads return them too. Use it for the last
+     * As {@link #append}, but pads the record to the end of its page; reads return the padding too. Use it for the last
      * record before a {@link #sync}, so that no later write touches a page with durable records.
      */
     public void appendPadded(long seqno, byte[] record) throws IOException {
@@ -200,11 +205,7 @@ public final class SegmentedLog implements Closeable {
                 startSegment(manifest.base(), retained, seqno);
             }
             SegmentWriter currentWriter = Objects.requireNonNull(writer);
-            long endOffset = currentWriter.getEndOffset() + Segment.RECORD_HEADER_BYTES + record.length;
-            currentWriter.appendRecord(
-                    isPadded
-                            ? Arrays.copyOf(record, record.length + Math.floorMod(-endOffset, Segment.PAGE_BYTES))
-                            : record);
+            currentWriter.appendRecord(isPadded ? currentWriter.padRecord(record) : record);
             nextSeqno++;
         } catch (IOException exception) {
             close();

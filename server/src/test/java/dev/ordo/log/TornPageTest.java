@@ -2,7 +2,6 @@ package dev.ordo.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A power loss or damage around the sync of the third of three records. */
 class TornPageTest {
@@ -56,10 +57,23 @@ class TornPageTest {
     }
 
     @Test
-    void keepsSyncedRecordsWhenHeaderAndUnsyncedGroupAreTorn() {
+    void keepsSyncedRecordsWhenHeaderAndUnsyncedGroupAreTorn() throws IOException {
         Arrays.fill(contentAfterThirdSync, 0, Segment.PAGE_BYTES, (byte) -1);
         Arrays.fill(contentAfterThirdSync, 3 * Segment.PAGE_BYTES, 4 * Segment.PAGE_BYTES, (byte) -1);
-        ExpectedFailure.assertStillFails("segment-1", () -> assertRecovery(contentAfterThirdSync, List.of(1, 2), true));
+        assertRecovery(contentAfterThirdSync, List.of(1, 2), true);
+        assertRecovery(Files.readAllBytes(directory.resolve("segment-1")), List.of(1, 2), true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 3", "1, 3", "1, 5"})
+    void reportsDamageToSyncedRecordsBesideTornHeader(int firstPage, int endPage) throws IOException {
+        Arrays.fill(contentAfterThirdSync, 0, Segment.PAGE_BYTES, (byte) -1);
+        Arrays.fill(contentAfterThirdSync, firstPage * Segment.PAGE_BYTES, endPage * Segment.PAGE_BYTES, (byte) -1);
+        Files.write(directory.resolve("segment-1"), contentAfterThirdSync);
+        try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            log.recoverRecords(1, _ -> {});
+            assertThat(log.getDamage()).isPresent();
+        }
     }
 
     @Test
