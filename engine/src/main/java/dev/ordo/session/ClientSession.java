@@ -80,6 +80,7 @@ public final class ClientSession implements AutoCloseable {
         this.copyCommands = new CopyCommands(context, block, preparer);
         SessionCommands commands = new SessionCommands(context, objects, block, preparer, copyCommands);
         this.runner = new PortalRunner(context, block, commands, statementCount);
+        context.isReplication = isReplication;
         this.replication = isReplication ? new ReplicationCommands(context, block) : null;
     }
 

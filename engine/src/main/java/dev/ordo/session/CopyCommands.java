@@ -6,13 +6,17 @@ import dev.ordo.session.copy.CopyOptions;
 import dev.ordo.session.copy.CopyRowEncoder;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.ResultColumn;
+import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.SessionStatement.Copy;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.MemoryReservation;
 import dev.ordo.transaction.QueryResult;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Starts COPY TO STDOUT, and runs COPY FROM STDIN. */
@@ -80,7 +84,7 @@ final class CopyCommands {
     private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {
         PreparedSql query = copy.query() != null
                 ? preparer.prepareSql(ScriptStatement.of(copy.query()), List.of(), mode)
-                : block.getTransaction().prepare(portal.statement.text(), List.of(), mode);
+                : block.getTransaction().prepare(getTableQuery(copy, portal), List.of(), mode);
         if (!query.returnsRows()) {
             throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
         }
@@ -93,5 +97,18 @@ final class CopyCommands {
         context.writer.writeCopyOutResponse(options.isBinary(), columns.size());
         portal.copyEncoder = new CopyRowEncoder(columns, options, context.writer::writeCopyData);
         portal.copyEncoder.writeHeader();
+    }
+
+    /** COPY refuses to name a generated column, which an {@link ExportView} may show as an ordinary one. */
+    private String getTableQuery(Copy copy, Portal portal) {
+        if (context.findExportClient() == null || copy.columns().isEmpty()) {
+            return portal.statement.text();
+        }
+        QualifiedName table = requireNonNull(copy.table());
+        return "SELECT %s FROM %s%s"
+                .formatted(
+                        copy.columns().stream().map(Identifiers::quote).collect(Collectors.joining(", ")),
+                        table.schema() == null ? "" : Identifiers.quote(table.schema()) + ".",
+                        Identifiers.quote(table.name()));
     }
 }

@@ -5,6 +5,7 @@ import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -32,6 +33,7 @@ final class SessionContext implements ClientContext {
     final SessionActivity activity;
     final StatementTracker tracker;
     final SessionMemory memory;
+    boolean isReplication;
 
     private final String userName;
     private final SessionRoles roles;
@@ -179,6 +181,11 @@ final class SessionContext implements ClientContext {
             }
             default -> settings.getValues().get(setting);
         };
+    }
+
+    @Override
+    public ExportView.@Nullable Client findExportClient() {
+        return isReplication ? ExportView.Client.SUBSCRIBER : settings.isDumping() ? ExportView.Client.PG_DUMP : null;
     }
 
     @Override

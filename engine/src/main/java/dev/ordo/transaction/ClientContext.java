@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.type.DateOrder;
 import dev.ordo.sql.type.IntervalStyle;
@@ -65,6 +66,11 @@ public interface ClientContext {
 
     /** Throws unless the current role may make value the default of a role's sessions. */
     default void checkRoleSetting(String name, String value) {}
+
+    /** Returns null unless this client copies tables. */
+    default ExportView.@Nullable Client findExportClient() {
+        return null;
+    }
 
     /** Returns the action that restores the settings to their present values. */
     default Runnable saveSettings() {

@@ -11,6 +11,7 @@ import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -79,6 +80,7 @@ final class OriginContext implements ExecutionContext {
     final LockVisibility lockVisibility;
     final RequestIdCheck requestIdCheck;
     final StatementEffects effects;
+    private @Nullable ExportView exportView;
     private @Nullable DeferredConstraints deferredConstraints;
     private DeferredConstraints.Modes modesBeforeStatement = DeferredConstraints.Modes.INITIAL;
 
@@ -647,6 +649,15 @@ final class OriginContext implements ExecutionContext {
         if (heldNotices.size() > MAX_HELD_NOTICE_COUNT) {
             requireWorker();
         }
+    }
+
+    @Override
+    public @Nullable ExportView getExportView() {
+        ExportView.Client exportClient = client.findExportClient();
+        if (exportView == null && exportClient != null) {
+            exportView = new ExportView(exportClient);
+        }
+        return exportView;
     }
 
     @Override

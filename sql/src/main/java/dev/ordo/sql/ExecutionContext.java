@@ -1,6 +1,7 @@
 package dev.ordo.sql;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
@@ -116,6 +117,11 @@ public interface ExecutionContext extends FunctionContext {
 
     /** Returns null unless the client has received the value of an escrow column in this transaction. */
     default @Nullable EscrowWrites getEscrowWrites() {
+        return null;
+    }
+
+    /** Returns null unless the client copies tables. It is the same object for all statements of a transaction. */
+    default @Nullable ExportView getExportView() {
         return null;
     }
 

@@ -20,6 +20,7 @@ public final class SessionSettings {
     private SettingValues sessionValues;
 
     private SettingValues currentValues;
+    private boolean hasSetSynchronizeSeqscans;
 
     public SessionSettings(String userName) {
         resetValues = SettingValues.DEFAULTS.with(Setting.SESSION_AUTHORIZATION, userName);
@@ -39,6 +40,11 @@ public final class SessionSettings {
                 : currentValues.isOn(Setting.TRANSACTION_READ_ONLY);
     }
 
+    /** Recognizes pg_dump by the settings that it always makes. Its user can change {@code application_name}. */
+    public boolean isDumping() {
+        return hasSetSynchronizeSeqscans && isTransactionReadOnly();
+    }
+
     public void setTransactionReadOnly(boolean isReadOnly) {
         set(Setting.TRANSACTION_READ_ONLY.getDisplayName(), Boolean.toString(isReadOnly), true);
     }
@@ -56,6 +62,7 @@ public final class SessionSettings {
         Setting setting = Setting.find(name);
         if (setting != null) {
             String canonicalValue = value == null ? resetValues.get(setting) : setting.parseValue(value);
+            hasSetSynchronizeSeqscans |= setting == Setting.SYNCHRONIZE_SEQSCANS;
             if (setting == Setting.DATE_STYLE && value != null && canonicalValue.equals(DateOrder.UNSPECIFIED.name())) {
                 return; // A style without an order keeps the current order.
             }
@@ -72,6 +79,7 @@ public final class SessionSettings {
 
     /** Implements RESET ALL, which keeps the role and the transaction's mode. */
     public void resetAll() {
+        hasSetSynchronizeSeqscans = false;
         update(
                 values -> resetValues
                         .with(Setting.ROLE, values.get(Setting.ROLE))

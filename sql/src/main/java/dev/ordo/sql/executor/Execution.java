@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogContext;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.error.SqlException;
@@ -550,6 +551,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public @Nullable EscrowWrites getEscrowWrites() {
         return context.getEscrowWrites();
+    }
+
+    @Override
+    public @Nullable ExportView getExportView() {
+        return context.getExportView();
     }
 
     @Override

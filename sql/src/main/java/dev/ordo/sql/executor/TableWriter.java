@@ -67,6 +67,10 @@ public final class TableWriter {
         this.incomingKeys = incomingKeys.toArray(new ForeignKeyLink[0]);
     }
 
+    public List<Generation> getGenerations() {
+        return List.of(generations);
+    }
+
     public TableLayout getLayout() {
         return layout;
     }

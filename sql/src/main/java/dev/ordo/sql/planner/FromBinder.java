@@ -130,15 +130,18 @@ final class FromBinder {
         return switch (relation) {
             case Table table -> bindTable(table, item.alias());
             case View view -> bindDerived(expandView(view), name.name(), schemaName, item.alias());
-            case SystemRelation system ->
-                bindDerived(
+            case SystemRelation system -> {
+                Environment environment = binder.environment;
+                yield bindDerived(
                         scanVirtual(name.name(), system.oid(), system.columns(), execution -> {
                             execution.reportCatalogRead();
-                            return system.rowSource().getRows(execution.getCatalog());
+                            return system.rowSource()
+                                    .getRows(ExportedColumns.getVisibleCatalog(environment, execution));
                         }),
                         name.name(),
                         schemaName,
                         item.alias());
+            }
             case Sequence sequence ->
                 bindDerived(
                         scanVirtual(

@@ -73,6 +73,12 @@ final class DefinitionFormatter {
                 : formatCondition(value, isOperand(value.expression()));
     }
 
+    /** Returns the statement that makes column a generated one, and keeps its stored values. */
+    String formatSetExpression(Table table, Column column) {
+        return "ALTER TABLE %s ALTER COLUMN %s SET EXPRESSION AS (%s) NOT VALID"
+                .formatted(names.format(table), Identifiers.quote(column.name()), formatDefault(column));
+    }
+
     private static boolean isOperand(Expression expression) {
         return switch (expression) {
             case Expression.NullLiteral _,

@@ -11,6 +11,7 @@ import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Comment;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
@@ -217,6 +218,10 @@ public final class SystemFunctions {
     }
 
     private static @Nullable String formatTrigger(Call call) {
+        ExportView.GeneratedColumn generated = ExportView.findColumn(call.getCatalog(), call.getInt(0));
+        if (generated != null) {
+            return call.getFormatter().formatSetExpression(generated.table(), generated.column());
+        }
         TableTrigger entry = TriggerCatalogs.findTrigger(call.getCatalog(), call.getInt(0));
         return entry == null ? null : call.getFormatter().formatTrigger(entry.table(), entry.trigger(), call.getFlag());
     }
