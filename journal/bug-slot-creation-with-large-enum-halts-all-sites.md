@@ -12,6 +12,8 @@ Fix: the definitions may take a sixth of the smallest heap. The origin checks th
 4 the state machine checks it again at the slot's position. DDL beyond the limit conflicts with a concurrent first slot. A consumer caches a
 bounded number of labels.
 
-Cost: such a schema gets 54000. Below version 4, DDL that is ordered between the origin's check and the slot's creation is not covered.
+Cost: such a schema gets 54000. Below version 4, DDL that crosses the limit gets it without a slot too, because it could be ordered between
+the origin's check and a slot's creation.
 
-Test: `HeapLimitTest.refusesASlotWhoseDefinitionsAreTooLarge` and `refusesDefinitionsThatAreTooLargeForASlot`.
+Test: `HeapLimitTest.refusesASlotWhoseDefinitionsAreTooLarge`, `refusesDefinitionsThatAreTooLargeForASlot` and
+`refusesDefinitionsThatASlotInFlightWouldNotCheckAgain`.

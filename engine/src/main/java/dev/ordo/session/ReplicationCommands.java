@@ -125,7 +125,9 @@ final class ReplicationCommands {
 
     private Suspension startStream(ReplicationCommand.StartReplication command) {
         SlotLease lease = temporaryLeasesByName.get(command.slotName());
-        lease = lease != null ? lease : slots.acquireSlot(command.slotName());
+        lease = lease != null
+                ? slots.acquireTemporarySlot(lease, command.position())
+                : slots.acquireSlot(command.slotName(), command.position());
         streamLease = lease;
         sender = new ChangeSender(context, block, slots, lease, command);
         context.writer.writeCopyBothResponse();

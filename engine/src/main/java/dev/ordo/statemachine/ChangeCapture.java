@@ -114,7 +114,7 @@ final class ChangeCapture {
         slots.write(writer);
     }
 
-    private boolean isCorrectedVersion() {
+    boolean isCorrectedVersion() {
         return record.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION;
     }
 

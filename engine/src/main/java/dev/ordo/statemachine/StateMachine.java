@@ -1,6 +1,7 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.broadcast.Configuration;
+import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
@@ -293,8 +294,7 @@ public final class StateMachine {
             case Message.DiscardChunks discard -> chunks.discardGroup(originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.FinalizeUpgrade upgrade -> {
-                return new Outcome.Answer(record.finalizeUpgrade(
-                        upgrade.clusterVersion(), getOrderState().getConfiguration()));
+                return new Outcome.Answer(finalizeUpgrade(upgrade.clusterVersion()));
             }
             case Message.DeclareHeap heap -> HeapSizeTable.putHeapBytes(writer, originSiteId, heap.heapBytes());
             case Message.SetReplay setting -> record.isReplayEnabled = setting.isEnabled();
@@ -306,6 +306,17 @@ public final class StateMachine {
                     Message.Command _ -> {}
         }
         return Outcome.Applied.INSTANCE;
+    }
+
+    private boolean finalizeUpgrade(int version) {
+        boolean wasCorrected = changes.isCorrectedVersion();
+        boolean isFinalized = record.finalizeUpgrade(version, getOrderState().getConfiguration());
+        if (!wasCorrected
+                && changes.isCorrectedVersion()
+                && Entry.getGeneration(getOrderState().getView()) > 0) {
+            changes.handleForcedView(); // An earlier one has skipped no positions.
+        }
+        return isFinalized;
     }
 
     private Outcome applyLease(int originSiteId, Message.Lease lease) {

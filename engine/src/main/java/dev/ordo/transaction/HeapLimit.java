@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.HeapSizeTable;
 import dev.ordo.statemachine.Message;
@@ -77,6 +78,12 @@ final class HeapLimit {
         }
         SqlException refusal =
                 transaction.hasStructuralWrites() ? getTables(newCatalog).findDefinitionRefusal(heap) : null;
+        // Only from that version is a slot's creation checked again at its position, which may follow this commit.
+        if (refusal != null
+                && site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION
+                && new CapturedTables(oldCatalog).findDefinitionRefusal(heap) == null) {
+            throw refusal;
+        }
         if (refusal == null) {
             refusal = tryAdmitCommit(transaction, streamByteCount, heap);
         }

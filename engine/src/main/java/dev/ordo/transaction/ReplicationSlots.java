@@ -93,26 +93,40 @@ public final class ReplicationSlots {
         if (!pluginName.equals(PLUGIN_NAME)) {
             throw SqlException.unsupported("the output plugin " + pluginName).withHint("Use " + PLUGIN_NAME + ".");
         }
-        if (site.stateMachine.getCapturedTables() == null) {
-            try (Snapshot snapshot = site.store.acquireSnapshot()) {
+        applyMessage(new Message.Barrier());
+        long token = site.nextRandomLong();
+        try (Snapshot snapshot = site.store.acquireSnapshot()) {
+            if (site.stateMachine.getCapturedTables() == null) {
                 new CapturedTables(loadCatalog(snapshot))
                         .checkDefinitionSize(snapshot, HeapSizeTable.findSmallestHeap(snapshot));
             }
+            token = ReusedPositions.arePossible(snapshot) ? ReusedPositions.markToken(token) : token;
         }
         return startLease(
-                new SlotLease(site, name, isTemporary),
+                new SlotLease(site, name, isTemporary, token),
                 isTemporary ? SlotTable.Action.CREATE_TEMPORARY : SlotTable.Action.CREATE);
     }
 
-    /** Takes a free slot. The caller releases the lease. */
-    public SlotLease acquireSlot(String name) {
-        awaitFreeSlot(name, false);
+    /** Takes a free slot for a stream from startPosition. The caller releases the lease. */
+    public SlotLease acquireSlot(String name, long startPosition) {
+        ReusedPositions.checkPosition(awaitFreeSlot(name, false), startPosition);
         if (site.stateMachine.getUnsafeSlotNames().contains(name)) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "replication slot \"%s\" is being dropped after the recovery from a lost majority".formatted(name));
         }
-        return startLease(new SlotLease(site, name, false), SlotTable.Action.ACQUIRE);
+        return startLease(new SlotLease(site, name, false, site.nextRandomLong()), SlotTable.Action.ACQUIRE);
+    }
+
+    /** As {@link #acquireSlot}, for the lease of this session's temporary slot. */
+    public SlotLease acquireTemporarySlot(SlotLease lease, long startPosition) {
+        if (!lease.hasStreamed) {
+            try (Snapshot snapshot = site.store.acquireSnapshot()) {
+                ReusedPositions.checkPosition(lease.readSlot(snapshot), startPosition);
+            }
+            lease.hasStreamed = true;
+        }
+        return lease;
     }
 
     /** Confirms position, and returns once that is durable. */
@@ -128,14 +142,21 @@ public final class ReplicationSlots {
 
     /** Confirms position for a free slot, and returns the slot's new position. */
     long advanceSlot(String name, long position) {
-        long confirmedPosition = awaitFreeSlot(name, false).confirmedPosition();
+        SlotTable.Slot slot = awaitFreeSlot(name, false);
+        ReusedPositions.checkPosition(slot, position);
+        long confirmedPosition = slot.confirmedPosition();
         if (position < confirmedPosition) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "cannot advance replication slot to %s, minimum is %s"
                             .formatted(Lsns.format(position), Lsns.format(confirmedPosition)));
         }
-        applyMessage(new Message.ChangeSlot(SlotTable.Action.ADVANCE, name, site.nextRandomLong(), position));
+        long token = site.nextRandomLong();
+        applyMessage(new Message.ChangeSlot(
+                SlotTable.Action.ADVANCE,
+                name,
+                ReusedPositions.isMarked(slot) ? ReusedPositions.markToken(token) : token,
+                position));
         try (Snapshot snapshot = site.store.acquireSnapshot()) {
             return SlotTable.read(snapshot).getSlot(name).confirmedPosition();
         }

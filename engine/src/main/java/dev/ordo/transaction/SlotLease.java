@@ -18,15 +18,19 @@ public final class SlotLease {
     private final String slotName;
     private final boolean isTemporary;
     private final long ownerToken;
+
+    /** Whether a stream has started on this temporary slot. Only its session uses it. */
+    boolean hasStreamed;
+
     private long confirmedPosition;
     private boolean isConfirmationScheduled;
     private @Nullable CompletableFuture<?> release;
 
-    SlotLease(SiteServices site, String slotName, boolean isTemporary) {
+    SlotLease(SiteServices site, String slotName, boolean isTemporary, long ownerToken) {
         this.site = site;
         this.slotName = slotName;
         this.isTemporary = isTemporary;
-        this.ownerToken = site.nextRandomLong();
+        this.ownerToken = ownerToken;
     }
 
     public boolean isTemporary() {

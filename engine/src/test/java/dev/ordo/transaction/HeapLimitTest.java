@@ -8,6 +8,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeapLimitTest {
     private static final Message CREATE_SLOT = new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0);
 
-    private final VirtualCluster cluster = new VirtualCluster(1);
-    private final TestClient client = cluster.connect(1);
+    private VirtualCluster cluster = new VirtualCluster(1);
+    private TestClient client = cluster.connect(1);
 
     @BeforeEach
     void createTable() {
@@ -88,6 +89,18 @@ class HeapLimitTest {
         assertThat(TestClient.catchError(this::commitBehindSlotCreation).code()).isEqualTo("40001");
         assertThatThrownBy(() -> client.run("CREATE PUBLICATION sales FOR ALL TABLES"))
                 .hasMessageContaining("maxPublishedDefinitionBytes=500000");
+    }
+
+    @Test
+    void refusesDefinitionsThatASlotInFlightWouldNotCheckAgain() {
+        cluster = new VirtualCluster(1, 3);
+        client = cluster.connect(1);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.apply(new Message.DeclareHeap(3_000_000));
+        createTablesWithLargeEnum();
+        assertThatThrownBy(() -> client.run("CREATE PUBLICATION sales FOR ALL TABLES"))
+                .hasMessageContaining("maxPublishedDefinitionBytes=500000");
+        client.run("CREATE PUBLICATION sales FOR TABLE trips_0");
     }
 
     @Test

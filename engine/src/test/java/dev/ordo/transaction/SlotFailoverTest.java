@@ -56,7 +56,7 @@ class SlotFailoverTest {
     private long confirmNewTransaction() {
         TestClient client = cluster.connect(1);
         client.run("CREATE PUBLICATION everything FOR ALL TABLES");
-        SlotLease lease = new SlotLease(site.engine.openConnection(client).site, "slot", false);
+        SlotLease lease = new SlotLease(site.engine.openConnection(client).site, "slot", false, 1);
         cluster.apply(lease.createMessage(SlotTable.Action.CREATE));
         client.run("CREATE TABLE notes AS SELECT 1 AS id");
         long position = StreamLog.readEndPosition(site.store.getWriter());
@@ -77,7 +77,7 @@ class SlotFailoverTest {
             local.wallClockOffsetMicros = -TimeUnit.HOURS.toMicros(1);
 
             ReplicationSlots slots = local.getEngine().openSlots(new SystemClient("consumer"));
-            SlotLease lease = slots.acquireSlot("slot");
+            SlotLease lease = slots.acquireSlot("slot", 0);
             try (Snapshot snapshot = slots.acquireSnapshot()) {
                 assertThat(lease.readSlot(snapshot).ownerToken()).isNotEqualTo(1);
             }

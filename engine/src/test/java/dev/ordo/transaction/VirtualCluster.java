@@ -4,6 +4,7 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
+import dev.ordo.broadcast.View;
 import dev.ordo.coordinator.Cluster;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.statemachine.ClusterRecord;
@@ -24,9 +25,9 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -45,8 +46,8 @@ final class VirtualCluster {
 
     private record OrderedEntry(long timeNanos, Entry entry) {}
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::index));
+    private final PriorityBlockingQueue<Event> events = new PriorityBlockingQueue<>(
+            64, Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::index));
     private final List<VirtualSite> sites = new ArrayList<>();
     private final Map<Integer, VirtualSite> replicasById = new HashMap<>();
     private final List<OrderedEntry> order = new ArrayList<>();
@@ -54,6 +55,8 @@ final class VirtualCluster {
     private long nowNanos;
     private long eventCount;
     private long orderedByteCount;
+
+    private long view;
 
     VirtualCluster(int siteCount) {
         this(siteCount, ClusterRecord.SUPPORTED_VERSION);
@@ -136,7 +139,14 @@ final class VirtualCluster {
     }
 
     void orderEntry(Entry.Body body) {
-        order.add(new OrderedEntry(nowNanos, new Entry(order.size() + 2L, 0, 0, body)));
+        order.add(new OrderedEntry(nowNanos, new Entry(order.size() + 2L, view, 0, body)));
+    }
+
+    /** Orders the first view of the next generation, in which site 1 is the only member. */
+    void orderForcedView() {
+        View body = new View(view, 1, List.of(1), View.Reason.FORCED);
+        view += 1_000_000_000;
+        orderEntry(body);
     }
 
     void schedule(long delayNanos, Runnable task) {
@@ -307,7 +317,10 @@ final class VirtualCluster {
             VirtualSite origin = ReplicaTable.isReplicaId(id) ? getSite(1) : this;
             VirtualCluster.this.schedule(LINK_DELAY_NANOS + submitDelayNanos, () -> {
                 Entry entry = new Entry(
-                        order.size() + 2L, 0, 0, new Payload(origin.id, INCARNATION, ++origin.counter, false, payload));
+                        order.size() + 2L,
+                        view,
+                        0,
+                        new Payload(origin.id, INCARNATION, ++origin.counter, false, payload));
                 order.add(new OrderedEntry(nowNanos, entry));
                 orderedByteCount += payload.length;
             });
