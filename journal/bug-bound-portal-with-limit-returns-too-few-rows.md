@@ -9,8 +9,8 @@ Symptom: a row that was deleted between Bind and Execute counted toward the limi
 Cause: [the portal was run](bug-portal-returns-later-and-rolled-back-rows.md) before the DELETE, and changed rows were removed
 only above the limit.
 
-Fix: such a portal computes its rows when they are fetched, and `RowsUnchanged` filters them below the limit. DECLARE still
-applies its limit when it runs.
+Fix: such a portal computes its rows when they are fetched, and `RowsUnchanged` filters them below the limit. DECLARE has
+[its own fix](bug-locking-cursor-limit-counts-changed-rows.md).
 
 Cost: its transaction is not replayed.
 

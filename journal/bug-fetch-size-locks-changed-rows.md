@@ -9,7 +9,7 @@ Symptom: a suspended portal returned rows that its transaction had deleted since
 Cause: only DECLARE tracked the versions of the locked rows.
 
 Fix: a locking query with more rows than its limit starts again as such a cursor, before any row is sent. One that calls a
-function with side effects must not run twice, and still returns those rows.
+function with side effects must not run twice, and has [its own fix](bug-locking-portal-with-side-effects-returns-changed-rows.md).
 
 Cost: such a query runs twice, on a worker, and is not replayed.
 

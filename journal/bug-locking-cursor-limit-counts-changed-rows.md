@@ -1,6 +1,6 @@
 # The LIMIT of a locking cursor counts skipped rows
 
-Status: open
+Status: fixed
 
 Found by the review of [an earlier fix](bug-fetch-size-locks-changed-rows.md).
 
@@ -9,6 +9,9 @@ returns two.
 
 Cause: the cursor applies the LIMIT before it skips the rows that its transaction has changed.
 
-Fix: none.
+Fix: every locking cursor or suspended portal with LIMIT or OFFSET computes its rows when they are fetched. `RowsUnchanged` now
+filters between the sort and the limit, so changes between two fetches do not count either.
 
-Test: `OpenSessionBugsTest.lockingCursorSkipsDeletedRowsBeforeItsLimit`, which is expected to fail.
+Cost: its transaction is not replayed, and its sort keeps all rows.
+
+Test: `LockingCursorTest`.

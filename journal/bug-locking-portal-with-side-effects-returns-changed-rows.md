@@ -1,6 +1,6 @@
 # A locking portal with side effects returns changed rows
 
-Status: open
+Status: fixed
 
 Found by the review of [an earlier fix](bug-fetch-size-locks-changed-rows.md).
 
@@ -9,6 +9,9 @@ deleted since the first fetch. PostgreSQL 15 skips it.
 
 Cause: a portal tracks row versions only after a second execution, which would repeat the side effects.
 
-Fix: none.
+Fix: the first execution is undone before its first side effect. The query then runs once, as a cursor that computes each row when
+it is fetched, and compares its version before the select list runs. So does a query that calls a writing function.
 
-Test: `OpenSessionBugsTest.lockingPortalWithSideEffectsSkipsRowsThatItsTransactionHasDeleted`, which is expected to fail.
+Cost: such a transaction is not replayed, unless a literal LIMIT is within the fetch size or the statement ends its transaction.
+
+Test: `LockingCursorTest`.

@@ -1,6 +1,6 @@
 # COPY of a PostgreSQL dump removes a leading U+FEFF
 
-Status: open
+Status: fixed
 
 Found by the review of [an earlier fix](bug-dump-round-trip-strips-bom.md).
 
@@ -8,6 +8,11 @@ Symptom: a table's first value loses a leading U+FEFF, without an error. Postgre
 
 Cause: PostgreSQL writes that character without an escape, and COPY FROM skips it as a byte order mark.
 
-Fix: none.
+Fix: COPY keeps the character if the statement has a dump's form, with a schema, a column list and no options, and either the
+session has the empty `search_path` that a dump sets or the first 256 KiB of data hold the `\.` marker. A saved file has neither.
 
-Test: `OpenSessionBugsTest.copyOfAPostgresDumpKeepsALeadingByteOrderMark`, which is expected to fail.
+Rejected: skipping the mark only in CSV, since spreadsheets save tab-separated files with one too.
+
+Cost: none.
+
+Test: `ByteOrderMarkTest`.

@@ -15,6 +15,6 @@ cluster version. A resolution is repeated if roles change while it is in flight.
 **Failed attempts.** None.
 
 **Cost.** One small row for each rename or drop, and one more lookup for each transaction with an id. Changes made at an earlier
-release are not recorded.
+release are [not recorded](bug-request-id-orphaned-by-earlier-release.md).
 
 **Test.** `RequestIdRoleChangeTest`.

@@ -13,6 +13,7 @@ draws.
 
 **Failed attempts.** None.
 
-**Cost.** Its first draws each take a commit latency. A MAXVALUE below a block that was reserved earlier still gets 22023.
+**Cost.** Its first draws each take a commit latency. [A later fix](bug-maxvalue-below-reserved-block-is-refused.md) covers blocks
+that were reserved earlier.
 
 **Test.** `ChangedSequenceTest`.

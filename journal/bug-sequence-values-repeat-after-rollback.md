@@ -14,7 +14,7 @@ blocks.
 
 **Failed attempts.** None.
 
-**Cost.** Such draws run on a worker. Undoing `setval`, a restart, a new start or a new increment still undoes the values drawn
-after it.
+**Cost.** Such draws run on a worker. Undoing a restart, a new start or a new increment undoes the values drawn after it, as
+in PostgreSQL. [A later fix](bug-rollback-of-setval-repeats-values.md) covers `setval`.
 
 **Test.** `ChangedSequenceTest`.

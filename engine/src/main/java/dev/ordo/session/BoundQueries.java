@@ -40,7 +40,7 @@ final class BoundQueries {
         }
     }
 
-    private static boolean hasModification(@Nullable WithClause with) {
+    static boolean hasModification(@Nullable WithClause with) {
         return with != null && with.expressions().stream().anyMatch(table -> !(table.statement() instanceof Query));
     }
 
@@ -86,8 +86,8 @@ final class BoundQueries {
         portal.allowsNewColumns = false;
         PreparedSql query = requireNonNull(portal.statement.sql());
         try {
-            if (query.isReadOnly() && LockingCursors.hasLockingClause(query)) {
-                LockingCursors.openCursor(portal, block.beginStatement(), true, mode);
+            if (LockingCursors.hasLockingClause(query)) {
+                LockingCursors.openCursor(portal, block.beginStatement(), mode);
                 block.markResultsReceived();
                 query.checkColumns(requireNonNull(portal.columns));
             } else {

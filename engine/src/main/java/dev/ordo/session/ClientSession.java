@@ -500,6 +500,9 @@ public final class ClientSession implements AutoCloseable {
             pending = block.awaitLockRelease();
         }
         if (pending == null) {
+            pending = block.awaitSequenceSkips();
+        }
+        if (pending == null) {
             writeReadyForQuery();
         }
         return pending;

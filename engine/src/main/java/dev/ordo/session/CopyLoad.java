@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.session.copy.CopyOptions;
 import dev.ordo.session.copy.CopyRowDecoder;
+import dev.ordo.session.copy.DumpEvidence;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ResultColumn;
@@ -118,7 +119,11 @@ final class CopyLoad {
             this.strategy = Strategy.STAGED_PARTS;
         }
         CopyOptions options = CopyOptions.parse(copy.options(), ResultColumn.listNames(columns), true);
-        this.decoder = new CopyRowDecoder(requireNonNull(copy.table()).name(), columns, options);
+        this.decoder = new CopyRowDecoder(
+                requireNonNull(copy.table()).name(),
+                columns,
+                options,
+                DumpEvidence.classifyCopy(copy, context.getSearchPath()));
         context.writer.writeCopyInResponse(options.isBinary(), columns.size());
         block.releaseOutput();
     }

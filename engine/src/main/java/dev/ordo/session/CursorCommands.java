@@ -40,7 +40,7 @@ final class CursorCommands {
                 portal.parameters,
                 Formats.TEXT);
         if (LockingCursors.hasLockingClause(query) && !declaration.withHold()) {
-            LockingCursors.openCursor(cursor, transaction, false, mode);
+            LockingCursors.openCursor(cursor, transaction, mode);
         } else if (query.isReadOnly()) {
             QueryResult result = transaction.execute(query, portal.parameters, true, mode);
             checkHoldAllowed(declaration, result.getStatement(), portal);

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor with a locking clause skips the rows that its transaction changes before they are fetched. */
@@ -17,32 +19,41 @@ final class LockingCursors {
 
     static boolean hasLockingClause(PreparedSql statement) {
         return statement.getStatement() instanceof Query query
-                && !query.locking().isEmpty();
+                && !query.locking().isEmpty()
+                && !BoundQueries.hasModification(query.with());
     }
 
-    /**
-     * Starts the query of cursor, with the versions of the locked rows as a hidden last column.
-     *
-     * @param defersLimit whether a query with LIMIT or OFFSET counts its rows only when they are fetched
-     */
-    static void openCursor(Portal cursor, Transaction transaction, boolean defersLimit, ReadMode mode) {
+    /** Starts the query of cursor, with the versions of the locked rows as a hidden last column. */
+    static void openCursor(Portal cursor, Transaction transaction, ReadMode mode) {
         PreparedSql query = requireNonNull(cursor.statement.sql());
         PreparedSql declaration =
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
         Query syntax = (Query) query.getStatement();
-        QueryResult result = defersLimit && (syntax.limit() != null || syntax.offset() != null)
-                ? transaction.declareVolatileCursor(declaration, cursor.parameters, true, mode)
-                : transaction.execute(declaration, cursor.parameters, true, mode);
+        // A skipped row must neither count toward a limit nor have effects.
+        boolean hasLimit = syntax.limit() != null || syntax.offset() != null;
+        QueryResult eager =
+                hasLimit ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
+        QueryResult result =
+                eager != null ? eager : transaction.declareVolatileCursor(declaration, cursor.parameters, true, mode);
         cursor.setResult(result);
         cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
-        cursor.lockingTransaction = transaction;
+        // The plan of a lazy cursor compares the versions itself, before the row's functions can change them.
+        cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
         cursor.isStreaming = true;
     }
 
-    /** Returns the next of rows that transaction has not changed since it read it, without the versions. */
-    static @Nullable Object @Nullable [] nextUnchangedRow(StatementResult rows, Transaction transaction) {
+    /** Returns whether query has a locking clause, and may have rows left after maxRowCount. */
+    static boolean mayExceedRowCount(PreparedSql query, long maxRowCount) {
+        return maxRowCount != Long.MAX_VALUE
+                && hasLockingClause(query)
+                && !(((Query) query.getStatement()).limit() instanceof Expression.IntegerLiteral(long limit)
+                        && limit <= maxRowCount);
+    }
+
+    /** Returns the next of rows whose versions pass rowVersionCheck, without them. */
+    static @Nullable Object @Nullable [] nextUnchangedRow(StatementResult rows, Predicate<Object> rowVersionCheck) {
         for (@Nullable Object[] row = rows.nextRow(); row != null; row = rows.nextRow()) {
-            if (transaction.hasRowVersions(requireNonNull(row[row.length - 1]))) {
+            if (rowVersionCheck.test(requireNonNull(row[row.length - 1]))) {
                 return Arrays.copyOf(row, row.length - 1);
             }
         }

@@ -12,6 +12,7 @@ import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters, and the state of its execution. A cursor is a named portal. */
@@ -57,7 +58,7 @@ final class Portal {
 
     /** Set if each row of {@link #result} ends with the versions of the rows that it locks in this transaction. */
     @Nullable
-    Transaction lockingTransaction;
+    Predicate<Object> rowVersionCheck;
 
     /** The size of the plan, if no prepared statement accounts for it. */
     long statementBytes;
@@ -133,8 +134,8 @@ final class Portal {
     @Nullable
     Object @Nullable [] nextRow(SessionSettings settings) {
         StatementResult rows = requireNonNull(result);
-        if (lockingTransaction != null) {
-            return LockingCursors.nextUnchangedRow(rows, lockingTransaction);
+        if (rowVersionCheck != null) {
+            return LockingCursors.nextUnchangedRow(rows, rowVersionCheck);
         }
         if (declaredSettings == null) {
             return rows.nextRow();

@@ -3,6 +3,7 @@ package dev.ordo.session;
 import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.SessionStatement;
@@ -11,7 +12,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -147,37 +150,52 @@ final class PortalRunner {
     }
 
     private void executeSql(PreparedSql sql, Portal portal, long maxRowCount, ReadMode mode) {
-        boolean mayNeedRowVersions =
-                maxRowCount != Long.MAX_VALUE && sql.isReadOnly() && LockingCursors.hasLockingClause(sql);
-        if (mayNeedRowVersions && mode == ReadMode.NON_BLOCKING) {
-            throw WouldBlockException.INSTANCE;
-        }
         boolean isFirstStatement = !block.getTransaction().hasSnapshot();
         boolean isDescribed = portal.descriptionStart >= 0;
         portal.allowsNewColumns &=
                 !isDescribed || (portal.descriptionEnd == responseStart && writer.isHeld(portal.descriptionStart));
-        QueryResult result;
         try {
-            result = block.beginStatement().execute(sql, portal.parameters, portal.allowsNewColumns, mode);
+            startResult(sql, portal, maxRowCount, mode);
         } catch (SqlException e) {
             throw StatementPreparer.shiftPosition(e, portal.statement.positionOffset());
         }
-        portal.setResult(result);
+
         if (isFirstStatement && sql.getStatement() instanceof DdlStatement.Truncate truncation) {
             block.recordInitialTruncation(truncation);
         }
-        // Only a query that will be suspended needs row versions, whose plan cannot be replayed.
-        if (mayNeedRowVersions
-                && (!result.isBuffered() || result.getRowCount() > maxRowCount)
-                && block.getTransaction().isLastStatementRepeatable()) {
-            result.close();
-            LockingCursors.openCursor(portal, block.getTransaction(), false, mode);
-        }
-        if (isDescribed && portal.allowsNewColumns && !result.getColumns().equals(sql.getColumns())) {
+
+        List<ResultColumn> columns = portal.columns;
+        if (isDescribed && portal.allowsNewColumns && columns != null && !columns.equals(sql.getColumns())) {
             writer.replace(portal.descriptionStart, responseStart, () -> {
-                writer.writeRowDescription(result.getColumns(), portal.formats);
+                writer.writeRowDescription(columns, portal.formats);
                 responseStart = writer.getPosition();
             });
+        }
+    }
+
+    private void startResult(PreparedSql sql, Portal portal, long maxRowCount, ReadMode mode) {
+        Transaction transaction = block.beginStatement();
+        boolean endsTransaction = portal.isLastOfRequest && block.getState() == TransactionBlock.State.IMPLICIT;
+        if (endsTransaction || !LockingCursors.mayExceedRowCount(sql, maxRowCount)) {
+            portal.setResult(transaction.execute(sql, portal.parameters, portal.allowsNewColumns, mode));
+            return;
+        }
+        if (mode == ReadMode.NON_BLOCKING) {
+            throw WouldBlockException.INSTANCE;
+        }
+        // Only a query that will be suspended needs row versions, whose plan cannot be replayed.
+        QueryResult result =
+                transaction.tryExecuteWithoutEffects(sql, portal.parameters, portal.allowsNewColumns, mode);
+        if (result != null && result.isBuffered() && result.getRowCount() <= maxRowCount) {
+            portal.setResult(result);
+            return;
+        }
+        if (result != null) {
+            result.close();
+        }
+        LockingCursors.openCursor(portal, transaction, mode);
+        if (!portal.allowsNewColumns) {
+            sql.checkColumns(requireNonNull(portal.columns));
         }
     }
 

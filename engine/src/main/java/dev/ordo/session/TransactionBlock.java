@@ -259,6 +259,13 @@ final class TransactionBlock {
         return release.isDone() ? null : new Suspension.Completion(release);
     }
 
+    /** Returns null once {@link Connection#awaitSequenceSkips} is complete. */
+    @Nullable
+    Suspension awaitSequenceSkips() {
+        CompletableFuture<?> skips = connection.awaitSequenceSkips();
+        return skips.isDone() ? null : new Suspension.Completion(skips);
+    }
+
     private @Nullable Suspension awaitSite(Transaction waiter) {
         CompletableFuture<Void> ready = waiter.awaitReady();
         return ready.isDone() ? null : new Suspension.Completion(ready);

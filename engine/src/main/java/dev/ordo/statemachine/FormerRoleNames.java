@@ -48,12 +48,11 @@ public final class FormerRoleNames {
         }
     }
 
-    /** Returns the former names of all roles, including dropped ones. It may block. */
-    public static List<FormerName> listAllNames(StoreReader state) {
+    /** Returns the former names of all roles, including dropped ones. */
+    public static List<FormerName> listAllNames(StoreReader state, ReadMode mode) {
         List<FormerName> names = new ArrayList<>();
         byte[] start = SystemKeys.begin(SystemKeys.FORMER_ROLE_NAME).toByteArray();
-        try (Cursor rows =
-                state.scan(start, SystemKeys.getEnd(SystemKeys.FORMER_ROLE_NAME), false, ReadMode.BLOCKING)) {
+        try (Cursor rows = state.scan(start, SystemKeys.getEnd(SystemKeys.FORMER_ROLE_NAME), false, mode)) {
             while (rows.next()) {
                 names.add(new FormerName(new String(rows.getValue(), StandardCharsets.UTF_8), rows.getSeqno()));
             }

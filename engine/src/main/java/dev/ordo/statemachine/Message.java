@@ -104,6 +104,15 @@ public sealed interface Message {
     /** Reserves up to valueCount values of a sequence for the origin. */
     record ReserveSequence(int sequenceOid, int generation, int valueCount) implements Message {}
 
+    /** Makes a sequence continue after lastValue, unless it has passed it. Sites drop their reserved values up to it. */
+    record SkipSequenceValues(int sequenceOid, int generation, long lastValue) implements Message {}
+
+    /** Has no effect on the state. Each site answers with {@link ReturnSequenceValues} if it has unused values. */
+    record RecallSequenceValues(int sequenceOid) implements Message {}
+
+    /** Gives unused values back. It has no effect unless they are the last that were reserved. */
+    record ReturnSequenceValues(int sequenceOid, int generation, long firstValue, long lastValue) implements Message {}
+
     /** Adds a statement to the {@link StatementDictionary}. */
     record Define(StatementDefinition definition) implements Message {}
 

@@ -54,6 +54,11 @@ public final class MessageCodec {
     private static final int DECLARE_HEAP = 50;
     private static final int FINALIZE_UPGRADE = 51;
 
+    // From cluster version 4.
+    private static final int SKIP_SEQUENCE_VALUES = 60;
+    private static final int RECALL_SEQUENCE_VALUES = 61;
+    private static final int RETURN_SEQUENCE_VALUES = 62;
+
     private static final int NEEDS_ROW_IDS = 1;
     private static final int IS_STARTING = 2;
     private static final int HAS_UPTIME = 4;
@@ -134,6 +139,19 @@ public final class MessageCodec {
                         .writeVarInt(reserve.valueCount());
             case Message.Define define ->
                 out.writeByte(DEFINE).writeSizedBytes(define.definition().getEncoding());
+            case Message.SkipSequenceValues skip ->
+                out.writeByte(SKIP_SEQUENCE_VALUES)
+                        .writeVarInt(skip.sequenceOid())
+                        .writeVarInt(skip.generation())
+                        .writeLong(skip.lastValue());
+            case Message.RecallSequenceValues recall ->
+                out.writeByte(RECALL_SEQUENCE_VALUES).writeVarInt(recall.sequenceOid());
+            case Message.ReturnSequenceValues unused ->
+                out.writeByte(RETURN_SEQUENCE_VALUES)
+                        .writeVarInt(unused.sequenceOid())
+                        .writeVarInt(unused.generation())
+                        .writeLong(unused.firstValue())
+                        .writeLong(unused.lastValue());
             case Message.SetReplay setting -> out.writeByte(SET_REPLAY).writeBoolean(setting.isEnabled());
             case Message.SetRequestRetention setting ->
                 out.writeByte(SET_REQUEST_RETENTION).writeVarLong(setting.seconds());
@@ -186,6 +204,11 @@ public final class MessageCodec {
             case DETACH -> new Message.Detach(in.readString(), in.readVarLong());
             case RESOLVE_REQUEST -> new Message.ResolveRequest(in.readSizedBytes());
             case RESERVE_SEQUENCE -> new Message.ReserveSequence(in.readVarInt(), in.readVarInt(), in.readVarInt());
+            case SKIP_SEQUENCE_VALUES ->
+                new Message.SkipSequenceValues(in.readVarInt(), in.readVarInt(), in.readLong());
+            case RECALL_SEQUENCE_VALUES -> new Message.RecallSequenceValues(in.readVarInt());
+            case RETURN_SEQUENCE_VALUES ->
+                new Message.ReturnSequenceValues(in.readVarInt(), in.readVarInt(), in.readLong(), in.readLong());
             case DEFINE -> new Message.Define(new StatementDefinition(in.readSizedBytes()));
             case SET_REPLAY -> new Message.SetReplay(in.readBoolean());
             case SET_REQUEST_RETENTION -> new Message.SetRequestRetention(in.readVarLong());

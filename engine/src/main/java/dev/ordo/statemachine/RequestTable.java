@@ -1,9 +1,12 @@
 package dev.ordo.statemachine;
 
 import com.google.common.primitives.Longs;
+import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
@@ -12,6 +15,8 @@ import dev.ordo.storage.VersionedValue;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -153,11 +158,40 @@ public final class RequestTable {
         return row != null || generation == 0 ? row : state.get(getKey(generation - 1, requestKey), mode);
     }
 
+    /** Returns the user names under which state has rows. It takes one seek for each. */
+    public static Set<String> listUserNames(StoreReader state, ReadMode mode) {
+        Set<String> names = new TreeSet<>();
+        int lastGeneration = ClusterRecord.read(state, mode).requestGeneration;
+        for (int generation = Math.max(0, lastGeneration - 1); generation <= lastGeneration; generation++) {
+            byte[] end = getKey(generation + 1, new byte[0]);
+            byte[] start = getKey(generation, new byte[1]); // After the horizon's row.
+            while (true) {
+                try (Cursor rows = state.scan(start, end, false, mode)) {
+                    if (!rows.next()) {
+                        break;
+                    }
+                    String name = new ByteReader(decodeRequestKey(rows.getKey())).readString();
+                    names.add(name);
+                    start = KeyCodec.getPrefixEnd(getKey(generation, createRequestKey(name, "")));
+                }
+            }
+        }
+        return names;
+    }
+
+    /** Returns the seqno at which requestKey has committed, or 0 if state has no such row. */
+    public static long findCommitSeqno(StoreReader state, byte[] requestKey, ReadMode mode) {
+        VersionedValue row = findRow(state, ClusterRecord.read(state, mode), requestKey, mode);
+        return row != null && row.value()[0] == COMMITTED[0] ? row.seqno() : 0;
+    }
+
+    private static byte[] decodeRequestKey(byte[] key) {
+        return Arrays.copyOfRange(key, getKey(0, new byte[0]).length, key.length);
+    }
+
     /** Returns the request key of a stored row, or null unless it records a commit. */
     static byte @Nullable [] findCommittedRequestKey(byte[] key, byte[] value) {
-        return Arrays.equals(value, COMMITTED)
-                ? Arrays.copyOfRange(key, getKey(0, new byte[0]).length, key.length)
-                : null;
+        return Arrays.equals(value, COMMITTED) ? decodeRequestKey(key) : null;
     }
 
     private static byte[] getKey(int generation, byte[] requestKey) {

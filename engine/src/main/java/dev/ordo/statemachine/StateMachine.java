@@ -7,11 +7,7 @@ import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.broadcast.View;
 import dev.ordo.sql.catalog.CatalogStore;
-import dev.ordo.sql.catalog.Sequence;
-import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.engine.SqlEngine;
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.error.SqlState;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreReader;
@@ -32,7 +28,7 @@ public final class StateMachine {
 
     private final Prefetcher prefetcher;
     private final StoreWriter writer;
-    private final CatalogStore catalogStore;
+    private final SequenceCounters sequences;
 
     /** Null while the store is empty. Such a site applies nothing: it waits for a copy of a peer's store. */
     private final @Nullable OrderState storedOrderState;
@@ -57,7 +53,7 @@ public final class StateMachine {
     public StateMachine(Store store, SqlEngine sqlEngine, CatalogStore catalogStore, boolean isOracleEnabled) {
 
         this.writer = store.getWriter();
-        this.catalogStore = catalogStore;
+        this.sequences = new SequenceCounters(writer, catalogStore);
         this.storedOrderState = readOrderState(writer);
         this.record = ClusterRecord.read(writer, ReadMode.BLOCKING);
         this.dictionary = new StatementDictionary(writer);
@@ -261,8 +257,10 @@ public final class StateMachine {
                 return new Outcome.Answer(RequestTable.resolve(writer, record, resolve.requestKey()));
             }
             case Message.ReserveSequence reserve -> {
-                return reserveSequenceValues(reserve);
+                return sequences.reserveValues(reserve);
             }
+            case Message.SkipSequenceValues skip -> sequences.skipValues(skip);
+            case Message.ReturnSequenceValues unused -> sequences.returnValues(unused);
             case Message.ChangeLock change -> {
                 return new Outcome.Answer(locks.change(getOrderState().getSeqno(), originSiteId, change));
             }
@@ -303,6 +301,7 @@ public final class StateMachine {
                     Message.Barrier _,
                     Message.RequestTurn _,
                     Message.RequestProgress _,
+                    Message.RecallSequenceValues _,
                     Message.Command _ -> {}
         }
         return Outcome.Applied.INSTANCE;
@@ -338,23 +337,5 @@ public final class StateMachine {
             return Outcome.Applied.INSTANCE;
         }
         return new Outcome.Block(record.rowIdBlockCount++ * ROW_ID_BLOCK_SIZE + 1, ROW_ID_BLOCK_SIZE);
-    }
-
-    private Outcome reserveSequenceValues(Message.ReserveSequence reserve) {
-        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
-        if (!(catalogStore.load(transaction).findObject(reserve.sequenceOid()) instanceof Sequence sequence)
-                || sequence.generation() != reserve.generation()) {
-            return new Outcome.Failed(new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: the sequence with oid=%d was changed concurrently; retry"
-                            .formatted(reserve.sequenceOid())));
-        }
-        try {
-            SequenceStore.Reservation block = SequenceStore.reserve(transaction, sequence, reserve.valueCount());
-            transaction.getNetWrites().forEach(write -> write.applyTo(writer));
-            return new Outcome.Block(block.firstValue(), block.valueCount());
-        } catch (SqlException e) {
-            return new Outcome.Failed(e);
-        }
     }
 }

@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.consistency.Attachments;
 import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class Connection implements AutoCloseable {
 
     private Attachments.@Nullable LocalClient localClient;
     private @Nullable AdvisoryLocks locks;
+    private CompletableFuture<?> lastSequenceSkip = Futures.DONE;
 
     Connection(SiteServices site, ClientContext client) {
         this.site = site;
@@ -98,6 +100,25 @@ public final class Connection implements AutoCloseable {
     /** Returns a future that completes when other sessions can take the released locks. It never fails. */
     public CompletableFuture<?> awaitLockRelease() {
         return locks == null ? Futures.DONE : locks.getLastRelease();
+    }
+
+    /** Submits skips once isAborted yields true. */
+    void skipSequenceValues(List<Message.SkipSequenceValues> skips, CompletableFuture<Boolean> isAborted) {
+        if (!skips.isEmpty()) {
+            RequestResolver resolver = new RequestResolver(this);
+            lastSequenceSkip = isAborted
+                    .thenCompose(isNeeded -> isNeeded
+                            ? CompletableFuture.allOf(skips.stream()
+                                    .map(site.sequences::submitSkip)
+                                    .toArray(CompletableFuture[]::new))
+                            : Futures.DONE)
+                    .thenCompose(_ -> resolver.confirmCommit());
+        }
+    }
+
+    /** Returns a future that completes when no site of the client can repeat the values of a transaction that was rolled back. */
+    public CompletableFuture<?> awaitSequenceSkips() {
+        return lastSequenceSkip;
     }
 
     /** Throws if the session is known to have lost a lock. */

@@ -12,7 +12,9 @@ import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -100,6 +102,7 @@ final class OriginContext implements ExecutionContext {
     private @Nullable KeyValueTransaction transaction;
     private boolean isNonBlocking;
     private boolean hasSideEffects;
+    private boolean areEffectsForbidden;
     private @Nullable Runnable sequenceRestoration;
     private @Nullable PreparedSql runningStatement;
     private boolean hasCalledSiteFunction;
@@ -359,6 +362,17 @@ final class OriginContext implements ExecutionContext {
         }
     }
 
+    /** While isForbidden, an effect outside the transaction throws {@link WouldBlockException} even on a worker. */
+    void setEffectsForbidden(boolean isForbidden) {
+        areEffectsForbidden = isForbidden;
+    }
+
+    private void checkEffectsAllowed() {
+        if (areEffectsForbidden) {
+            throw WouldBlockException.INSTANCE;
+        }
+    }
+
     private long capture(long tag, long freshValue) {
         long[] repeated = repeatedValues;
         long value = repeated != null
@@ -522,6 +536,25 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public void reportSetval(Sequence sequence) {
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.privateSequences.recordSetval(sequence);
+        }
+    }
+
+    @Override
+    public SequenceStore.@Nullable Counter reclaimSequenceValues(Sequence previous, Sequence altered) {
+        requireWorker();
+        Sequence committed = transaction instanceof RecordingTransaction recording
+                        && !recording.isWritten(CatalogKeys.encodeCounterKey(previous.oid()))
+                ? findInSnapshot(previous, recording)
+                : null;
+        return committed != null && getClusterVersion() >= CORRECTED_CLUSTER_VERSION
+                ? SequenceRecall.reclaimValues(connection.site, committed, altered)
+                : null;
+    }
+
+    @Override
     public int getLastSequenceOid() {
         return connection.lastSequenceOid;
     }
@@ -621,6 +654,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void sendNotice(String severity, SqlException notice) {
+        checkEffectsAllowed();
         if (noticeByteCount > MAX_NOTICE_BYTES) {
             return;
         }
@@ -720,6 +754,7 @@ final class OriginContext implements ExecutionContext {
     boolean acquireLock(AdvisoryLocks.Lock lock, boolean waits) {
         hasSideEffects = true;
         requireWorker();
+        checkEffectsAllowed();
         if (effects.tryInheritLock(lock, waits)) {
             return true;
         }
@@ -772,6 +807,9 @@ final class OriginContext implements ExecutionContext {
     public @Nullable Object callSiteFunction(String name, Object[] arguments) {
         // Even a function that never blocks runs on a worker, where its side effect is not repeated.
         requireWorker();
+        if (!name.equals(CapturedSettings.FUNCTION_NAME)) {
+            checkEffectsAllowed();
+        }
         hasCalledSiteFunction = true;
         effects.recordCall(name);
         Object result = connection.site.functions.call(name, arguments, this);

@@ -1,5 +1,8 @@
 package dev.ordo.transaction;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.ordo.coordinator.commit.SequenceBlocks;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
@@ -9,10 +12,13 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,13 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws from the sequences that a transaction has created or changed, whose counters only it can see. */
 final class PrivateSequences {
-    private record Position(Sequence sequence, SequenceStore.Counter firstCounter, long lastValue) {}
+    /** @param committed the snapshot's version of sequence, or null */
+    private record Position(
+            Sequence sequence, @Nullable Sequence committed, SequenceStore.Counter firstCounter, long lastValue) {}
 
     private final SiteServices site;
     private final RecordingTransaction transaction;
 
     /** By {@link CapturedValues#getSequenceTag}. */
     private final Map<Long, Position> positionsByTag = new TreeMap<>();
+
+    /** The generations that setval has created, by sequence oid. */
+    private final Map<Integer, RangeSet<Integer>> setvalGenerationsByOid = new HashMap<>();
 
     private final Map<Integer, Long> drawCountsByOid = new HashMap<>();
 
@@ -51,10 +62,7 @@ final class PrivateSequences {
                 return reserved;
             }
             // The committed counter has reached a limit of either version, so no later reservation matters.
-            SequenceStore.writeCounter(
-                    transaction,
-                    sequence,
-                    site.readLatest(ReadMode.BLOCKING, latest -> SequenceStore.readCounter(latest, committed)));
+            SequenceStore.writeCounter(transaction, sequence, SequenceRecall.readLatestCounter(site, committed));
         }
         Position previous = positionsByTag.get(tag);
         SequenceStore.Counter firstCounter =
@@ -63,8 +71,51 @@ final class PrivateSequences {
             checkCounterUnchanged(sequence, counterKey);
         }
         long value = SequenceStore.reserve(transaction, sequence, 1).firstValue();
-        positionsByTag.put(tag, new Position(sequence, firstCounter, value));
+        positionsByTag.put(tag, new Position(sequence, committed, firstCounter, value));
         return value;
+    }
+
+    void recordSetval(Sequence sequence) {
+        setvalGenerationsByOid
+                .computeIfAbsent(sequence.oid(), _ -> TreeRangeSet.create())
+                .add(Range.openClosed(sequence.generation() - 1, sequence.generation()));
+    }
+
+    /** Returns whether only calls of setval lead from earlier to later. A rollback of those takes no drawn value back. */
+    private boolean differsOnlyBySetval(Sequence earlier, Sequence later) {
+        RangeSet<Integer> generations = setvalGenerationsByOid.get(later.oid());
+        return generations != null && generations.encloses(Range.openClosed(earlier.generation(), later.generation()));
+    }
+
+    /** Returns the messages that keep the drawn values from repeating if the transaction does not commit. */
+    List<Message.SkipSequenceValues> listRollbackSkips() {
+        return positionsByTag.isEmpty()
+                ? List.of()
+                : createSkips(positionsByTag.values().stream()
+                        .filter(position -> position.committed() != null
+                                && differsOnlyBySetval(position.committed(), position.sequence()))
+                        .toList());
+    }
+
+    /** Returns one message for each committed sequence of positions. */
+    private List<Message.SkipSequenceValues> createSkips(List<Position> positions) {
+        Map<Integer, Message.SkipSequenceValues> skipsByOid = new TreeMap<>();
+        for (Position position : positions) {
+            Sequence committed = position.committed();
+            if (committed != null && site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                skipsByOid.merge(
+                        committed.oid(),
+                        new Message.SkipSequenceValues(committed.oid(), committed.generation(), position.lastValue()),
+                        (known, added) -> committed.isBefore(known.lastValue(), added.lastValue()) ? added : known);
+            }
+        }
+        return List.copyOf(skipsByOid.values());
+    }
+
+    /** Call it before the writes are discarded without a rollback. */
+    void clearPositions() {
+        positionsByTag.clear();
+        setvalGenerationsByOid.clear();
     }
 
     /** Returns null if committed has no value left in the range of sequence. */
@@ -79,7 +130,7 @@ final class PrivateSequences {
             do {
                 value = site.sequences.nextValue(committed, blockSizeLimit, ReadMode.BLOCKING);
             } while (sequence.increment() > 0 ? value < sequence.minValue() : value > sequence.maxValue());
-            return value >= sequence.minValue() && value <= sequence.maxValue() ? Long.valueOf(value) : null;
+            return sequence.isInRange(value) ? Long.valueOf(value) : null;
         } catch (SqlException e) {
             if (e.state() != SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED) {
                 throw e;
@@ -105,24 +156,31 @@ final class PrivateSequences {
         }
     }
 
-    /** Gives current the position of an undone version of it, if that one has continued its private counter. */
+    /** Gives current the position of an undone version of it, if that one has continued or passed its private counter. */
     private void inheritPosition(Sequence current, Position undone, KeyValueTransaction unrecorded) {
         long tag = CapturedValues.getSequenceTag(current);
         Position own = positionsByTag.get(tag);
         SequenceStore.Counter counter = own != null
                 ? new SequenceStore.Counter(own.lastValue(), true)
                 : SequenceStore.readCounter(unrecorded, current);
-        if (counter.equals(undone.firstCounter())
-                && current.increment() == undone.sequence().increment()
-                && transaction.isWritten(CatalogKeys.encodeCounterKey(current.oid()))) {
+        if ((counter.equals(undone.firstCounter())
+                        && current.increment() == undone.sequence().increment())
+                || (differsOnlyBySetval(current, undone.sequence())
+                        && !counter.hasPassed(current, undone.lastValue()))) {
             positionsByTag.put(
-                    tag, new Position(current, own != null ? own.firstCounter() : counter, undone.lastValue()));
+                    tag,
+                    new Position(
+                            current,
+                            undone.committed(),
+                            own != null ? own.firstCounter() : counter,
+                            undone.lastValue()));
         }
     }
 
     /** After a rollback of writes, writes the counters again that it has set back without undoing their sequences' changes. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A skip takes effect at this site at once.
     void restoreCounters() {
-        if (positionsByTag.isEmpty()) {
+        if (positionsByTag.isEmpty() && setvalGenerationsByOid.isEmpty()) {
             return;
         }
         ReadMode mode = transaction.getReadMode();
@@ -132,17 +190,25 @@ final class PrivateSequences {
         try {
             KeyValueTransaction unrecorded = ForwardingTransaction.withUnrecordedReads(transaction);
             Catalog catalog = site.catalogStore.load(unrecorded);
+            List<Position> skippedPositions = new ArrayList<>();
             for (Position position : List.copyOf(positionsByTag.values())) {
                 Sequence current =
                         catalog.findObject(position.sequence().oid()) instanceof Sequence found ? found : null;
                 if (current == null
                         || current.generation() < position.sequence().generation()) {
                     positionsByTag.remove(CapturedValues.getSequenceTag(position.sequence()));
-                    if (current != null) {
+                    if (current != null && transaction.isWritten(CatalogKeys.encodeCounterKey(current.oid()))) {
                         inheritPosition(current, position, unrecorded);
+                    } else if (current != null && differsOnlyBySetval(current, position.sequence())) {
+                        skippedPositions.add(position);
                     }
                 }
             }
+            for (Message.SkipSequenceValues skip : createSkips(skippedPositions)) {
+                site.sequences.submitSkip(skip);
+            }
+            setvalGenerationsByOid.forEach((oid, generations) -> generations.remove(Range.greaterThan(
+                    catalog.findObject(oid) instanceof Sequence current ? current.generation() : -1)));
             for (Position position : positionsByTag.values()) {
                 Sequence current = catalog.getObject(position.sequence().oid(), Sequence.class);
                 SequenceStore.Counter counter = new SequenceStore.Counter(position.lastValue(), true);

@@ -443,6 +443,7 @@ final class RecordingTransaction extends BufferedTransaction {
         disableReplay(LARGE_OBSTACLE);
         reads.clear();
         steps.clear();
+        privateSequences.clearPositions();
         rollbackToSavepoint(0);
     }
 

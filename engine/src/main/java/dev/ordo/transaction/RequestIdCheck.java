@@ -43,11 +43,13 @@ final class RequestIdCheck {
     private @Nullable SqlException findRefusal(Subject subject, Snapshot snapshot, ReadMode mode) {
         Catalog catalog = connection.site.catalogStore.load(new BufferedTransaction(snapshot, mode));
         String userName = connection.client.getUserName();
+        List<Role> roles = new ArrayList<>();
         List<FormerRoleNames.FormerName> names = new ArrayList<>();
         for (String name :
                 userName.equals(subject.roleName()) ? List.of(userName) : List.of(userName, subject.roleName())) {
             Role role = catalog.findRole(name);
             if (role != null) {
+                roles.add(role);
                 names.addAll(FormerRoleNames.listNames(snapshot, role.oid(), mode));
             }
             names.add(new FormerRoleNames.FormerName(name, Long.MAX_VALUE));
@@ -59,6 +61,6 @@ final class RequestIdCheck {
                 return refusal;
             }
         }
-        return null;
+        return connection.site.orphanedRequests.findRefusal(snapshot, catalog, roles, subject.requestId(), mode);
     }
 }

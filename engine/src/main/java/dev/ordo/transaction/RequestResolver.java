@@ -72,6 +72,16 @@ final class RequestResolver {
                                     former.lastSeqno()))) {
                 return confirmCommit();
             }
+            if (getCallerRole(catalog).isSuperuser()
+                    && site.orphanedRequests.findCommitSeqno(snapshot, catalog, requestId, ReadMode.BLOCKING)
+                            != Long.MAX_VALUE) {
+                return confirmCommit();
+            }
+            SqlException refusal =
+                    site.orphanedRequests.findRefusal(snapshot, catalog, coveredRoles, requestId, ReadMode.BLOCKING);
+            if (refusal != null) {
+                throw refusal;
+            }
             long retainedSeconds = RequestTable.getRetainedSeconds(snapshot, record);
             if (maxAgeSeconds >= retainedSeconds
                     && Stream.concat(
@@ -146,7 +156,7 @@ final class RequestResolver {
 
     private List<FormerRoleNames.FormerName> listFormerNames(Snapshot snapshot, Catalog catalog) {
         return getCallerRole(catalog).isSuperuser()
-                ? FormerRoleNames.listAllNames(snapshot)
+                ? FormerRoleNames.listAllNames(snapshot, ReadMode.BLOCKING)
                 : coveredRoles.stream()
                         .flatMap(role -> FormerRoleNames.listNames(snapshot, role.oid(), ReadMode.BLOCKING).stream())
                         .toList();

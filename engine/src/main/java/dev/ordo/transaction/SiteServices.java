@@ -56,6 +56,7 @@ final class SiteServices {
     final SessionRegistry sessions = new SessionRegistry(Runtime.getRuntime().maxMemory() / 4);
     final StatementStatistics statements = new StatementStatistics();
     final HotRows hotRows = new HotRows();
+    final OrphanedRequests orphanedRequests = new OrphanedRequests();
     final LongStatements longStatements = new LongStatements();
 
     /** The workers that wait for an advisory lock. */

@@ -12,6 +12,7 @@ import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.executor.RowVersions;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -74,6 +75,9 @@ public final class Transaction {
     private boolean hasRunUpdate;
 
     private boolean expectsUpdate;
+
+    /** Null, or what {@link #rollback} does for the sequences of a submitted commit. */
+    private @Nullable Runnable sequenceRollback;
 
     Transaction(Connection connection, TransactionOptions options) {
         this.connection = connection;
@@ -253,6 +257,22 @@ public final class Transaction {
         return result;
     }
 
+    /** As {@link #execute}, but returns null and leaves no trace if query may write, or would act outside the transaction. */
+    public @Nullable QueryResult tryExecuteWithoutEffects(
+            PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
+        context.setEffectsForbidden(true);
+        try {
+            return query.isReadOnly() ? execute(query, parameters, allowsNewColumns, mode) : null;
+        } catch (WouldBlockException e) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                throw e;
+            }
+            return null;
+        } finally {
+            context.setEffectsForbidden(false);
+        }
+    }
+
     /** A query whose current plan may write is admitted again, as an update, before it runs. So is one that restarts. */
     private QueryResult admitAndRun(
             PreparedSql prepared,
@@ -411,11 +431,6 @@ public final class Transaction {
         setOptions(restored);
     }
 
-    /** Returns whether the last statement has had no effect outside the transaction. */
-    public boolean isLastStatementRepeatable() {
-        return context.isRepeatable();
-    }
-
     /** Returns the value of {@code now()}. */
     public long getTimestamp() {
         return context.getTransactionTimestamp();
@@ -490,6 +505,7 @@ public final class Transaction {
         if (mode == ReadMode.NON_BLOCKING && current.isLarge()) {
             throw WouldBlockException.INSTANCE;
         }
+        List<Message.SkipSequenceValues> skips = current.privateSequences.listRollbackSkips();
         CompletableFuture<Long> outcome;
         try {
 
@@ -513,6 +529,10 @@ public final class Transaction {
         } catch (RuntimeException e) {
             rollback();
             return CompletableFuture.failedFuture(e);
+        }
+        if (!skips.isEmpty()) {
+            sequenceRollback =
+                    () -> connection.skipSequenceValues(skips, outcome.handle((_, failure) -> failure != null));
         }
         recording = null;
         isEnded = true;
@@ -562,11 +582,17 @@ public final class Transaction {
         gate.continueRequest(aborted.gate, durationNanos);
     }
 
-    /** Ends the transaction without effect. It does nothing if the transaction has ended, or is committing. */
+    /** Ends the transaction without effect, unless it has ended or is committing. Call it after a failed commit too. */
     public void rollback() {
         isEnded = true;
         executor.closeStreamingResults();
+        if (sequenceRollback != null) {
+            sequenceRollback.run();
+            sequenceRollback = null;
+        }
         if (recording != null) {
+            connection.skipSequenceValues(
+                    recording.privateSequences.listRollbackSkips(), CompletableFuture.completedFuture(true));
             recording.releaseSnapshot();
             recording.releaseResources();
             recording = null;

@@ -3,6 +3,7 @@ package dev.ordo.sql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionContext;
 import dev.ordo.sql.replay.PlanningLedger;
@@ -142,4 +143,15 @@ public interface ExecutionContext extends FunctionContext {
      * @param memberOid for NOT NULL, the negated id of the column
      */
     default void reportMemberScan(int tableOid, int memberOid) {}
+
+    /** Reports that setval has created this generation of sequence. */
+    default void reportSetval(Sequence sequence) {}
+
+    /**
+     * Tries to bring the counter of previous within the limit of altered, by taking back the values that sites have reserved
+     * and not used. Returns the latest counter, or null if the transaction's own stands.
+     */
+    default SequenceStore.@Nullable Counter reclaimSequenceValues(Sequence previous, Sequence altered) {
+        return null;
+    }
 }

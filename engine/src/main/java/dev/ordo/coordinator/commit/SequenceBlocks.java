@@ -26,6 +26,8 @@ public final class SequenceBlocks {
     /** A block holds at most this fraction of a sequence's values, so that sites do not exhaust a short one. */
     private static final int MAX_RANGE_DIVISOR = 1024;
 
+    private static final long SKIP_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Scheduler scheduler;
     private final Submitter submitter;
     private final ConcurrentHashMap<Integer, Supply> suppliesByOid = new ConcurrentHashMap<>();
@@ -67,6 +69,39 @@ public final class SequenceBlocks {
         }
     }
 
+    /** Applies skip here at once, and submits it until it is ordered. The future is that of the first attempt. */
+    public CompletableFuture<Submitter.Delivery> submitSkip(Message.SkipSequenceValues skip) {
+        dropSkippedValues(skip);
+        CompletableFuture<Submitter.Delivery> attempt = submitter.submit(skip);
+        retrySkip(skip, attempt);
+        return attempt;
+    }
+
+    private void retrySkip(Message.SkipSequenceValues skip, CompletableFuture<Submitter.Delivery> attempt) {
+        Futures.whenDone(attempt, delivery -> {
+            if (!(delivery instanceof Submitter.Applied)) {
+                scheduler.schedule(() -> retrySkip(skip, submitter.submit(skip)), SKIP_RETRY_NANOS);
+            }
+        });
+    }
+
+    public void dropSkippedValues(Message.SkipSequenceValues skip) {
+        Supply supply = suppliesByOid.get(skip.sequenceOid());
+        if (supply != null
+                && supply.sequence.generation() == skip.generation()
+                && supply.sequence.isInRange(skip.lastValue())) {
+            supply.skipValues(skip.lastValue());
+        }
+    }
+
+    /** Gives up this site's unused values of the sequence with sequenceOid. */
+    public void returnValues(int sequenceOid) {
+        Supply supply = suppliesByOid.get(sequenceOid);
+        if (supply != null) {
+            supply.returnValues();
+        }
+    }
+
     /** Returns the size of the largest block that suits the range of sequence. */
     public static int getMaxBlockSize(Sequence sequence) {
         double count = ((double) sequence.maxValue() - sequence.minValue()) / Math.abs((double) sequence.increment());
@@ -86,6 +121,10 @@ public final class SequenceBlocks {
         @Nullable
         CompletableFuture<Submitter.Delivery> reservation;
 
+        /** Null, or the value up to which a block that arrives later must be dropped too. */
+        @Nullable
+        Long skippedValue;
+
         Supply(Sequence sequence) {
             this.sequence = sequence;
             maxBlockSize = getMaxBlockSize(sequence);
@@ -94,16 +133,46 @@ public final class SequenceBlocks {
 
         @SuppressWarnings("FutureReturnValueIgnored") // If reserving ahead fails, a later call tries again.
         long takeValue(int blockSizeLimit) {
-            Outcome.Block block = blocks.element();
-            long value = block.firstValue() + usedCountOfFirstBlock * sequence.increment();
-            if (++usedCountOfFirstBlock == block.valueCount()) {
-                blocks.remove();
-                usedCountOfFirstBlock = 0;
-            }
-            if (--remainingCount < Math.min(blockSize, blockSizeLimit) / 2) {
+            long value = getValue(blocks.element(), usedCountOfFirstBlock);
+            removeValue();
+            if (remainingCount < Math.min(blockSize, blockSizeLimit) / 2) {
                 reserveBlock(blockSizeLimit);
             }
             return value;
+        }
+
+        synchronized void skipValues(long lastValue) {
+            if (!sequence.isCyclic() && (skippedValue == null || sequence.isBefore(skippedValue, lastValue))) {
+                skippedValue = lastValue;
+            }
+            while (remainingCount > 0
+                    && !sequence.isBefore(lastValue, getValue(blocks.element(), usedCountOfFirstBlock))) {
+                removeValue();
+            }
+        }
+
+        synchronized void returnValues() {
+            while (!blocks.isEmpty()) {
+                Outcome.Block block = blocks.removeLast();
+                submitter.send(new Message.ReturnSequenceValues(
+                        sequence.oid(), sequence.generation(),
+                        getValue(block, blocks.isEmpty() ? usedCountOfFirstBlock : 0),
+                                getValue(block, block.valueCount() - 1)));
+            }
+            usedCountOfFirstBlock = 0;
+            remainingCount = 0;
+        }
+
+        private long getValue(Outcome.Block block, long index) {
+            return block.firstValue() + index * sequence.increment();
+        }
+
+        private void removeValue() {
+            remainingCount--;
+            if (++usedCountOfFirstBlock == blocks.element().valueCount()) {
+                blocks.remove();
+                usedCountOfFirstBlock = 0;
+            }
         }
 
         /** Returns the pending reservation, or a new one. It completes after its block has been added. */
@@ -129,6 +198,9 @@ public final class SequenceBlocks {
             if (delivery instanceof Submitter.Applied applied && applied.outcome() instanceof Outcome.Block block) {
                 blocks.add(block);
                 remainingCount += block.valueCount();
+                if (skippedValue != null) {
+                    skipValues(skippedValue);
+                }
             }
             return delivery;
         }

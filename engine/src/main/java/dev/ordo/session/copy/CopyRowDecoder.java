@@ -25,12 +25,18 @@ public final class CopyRowDecoder {
     private final CopyRowReader reader;
 
     public CopyRowDecoder(String tableName, List<ResultColumn> columns, CopyOptions options) {
+        this(tableName, columns, options, DumpEvidence.NONE);
+    }
+
+    public CopyRowDecoder(
+            String tableName, List<ResultColumn> columns, CopyOptions options, DumpEvidence dumpEvidence) {
         this.tableName = tableName;
         this.columns = columns;
         this.options = options;
         List<String> columnNames = columns.stream().map(ResultColumn::name).toList();
-        this.reader =
-                options.isBinary() ? new BinaryRowReader(columnNames) : new DelimitedRowReader(options, columnNames);
+        this.reader = options.isBinary()
+                ? new BinaryRowReader(columnNames)
+                : new DelimitedRowReader(options, columnNames, dumpEvidence);
     }
 
     /** Appends a chunk of the data, which may end anywhere. */

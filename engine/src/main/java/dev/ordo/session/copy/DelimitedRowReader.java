@@ -3,6 +3,7 @@ package dev.ordo.session.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Bytes;
 import dev.ordo.session.copy.CopyOptions.Format;
 import dev.ordo.session.copy.CopyOptions.Header;
 import dev.ordo.sql.error.SqlException;
@@ -13,7 +14,7 @@ import java.util.Locale;
 
 /**
  * Reads COPY's text and CSV formats. Lines end in LF, CRLF or CR. Unlike PostgreSQL, it skips a leading UTF-8 byte
- * order mark, and blank lines where a row has several columns.
+ * order mark outside a dump, and blank lines where a row has several columns.
  */
 final class DelimitedRowReader extends CopyRowReader {
     static final byte[] UTF_8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
@@ -21,7 +22,10 @@ final class DelimitedRowReader extends CopyRowReader {
     private static final byte[] UTF_16BE_BYTE_ORDER_MARK = {(byte) 0xfe, (byte) 0xff};
     private static final List<Character> COMMON_DELIMITERS = List.of(',', ';', '\t', '|');
 
+    private static final byte[] END_MARKER_LINE = {'\n', '\\', '.'};
+
     private final CopyOptions options;
+    private final DumpEvidence dumpEvidence;
     private final boolean isCsv;
     private boolean hasCheckedByteOrderMark;
     private boolean isHeaderPending;
@@ -39,8 +43,9 @@ final class DelimitedRowReader extends CopyRowReader {
     private byte[] fieldBytes = new byte[256];
     private int fieldBytesLength;
 
-    DelimitedRowReader(CopyOptions options, List<String> columnNames) {
+    DelimitedRowReader(CopyOptions options, List<String> columnNames, DumpEvidence dumpEvidence) {
         super(columnNames);
+        this.dumpEvidence = dumpEvidence;
         this.options = options;
         this.isCsv = options.format() == Format.CSV;
         this.isHeaderPending = options.header() != Header.ABSENT;
@@ -82,11 +87,19 @@ final class DelimitedRowReader extends CopyRowReader {
         if (startsWith(UTF_16LE_BYTE_ORDER_MARK) || startsWith(UTF_16BE_BYTE_ORDER_MARK)) {
             throw createFormatError("the COPY data is encoded in UTF-16").withHint("Save the file as UTF-8.");
         }
-        if (options.charset().equals(UTF_8) && startsWith(UTF_8_BYTE_ORDER_MARK)) {
+        if (options.charset().equals(UTF_8) && startsWith(UTF_8_BYTE_ORDER_MARK) && !isDump()) {
             rowStart += UTF_8_BYTE_ORDER_MARK.length;
         }
         hasCheckedByteOrderMark = true;
         return true;
+    }
+
+    private boolean isDump() {
+        return switch (dumpEvidence) {
+            case NONE -> false;
+            case STATEMENT -> Bytes.indexOf(Arrays.copyOfRange(buffer, rowStart, end), END_MARKER_LINE) >= 0;
+            case STATEMENT_AND_SESSION -> true;
+        };
     }
 
     /** Returns the index of the line break that ends the row at {@code rowStart}, or -1 if there is none yet. */

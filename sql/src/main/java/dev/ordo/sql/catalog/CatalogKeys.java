@@ -35,7 +35,7 @@ public final class CatalogKeys {
         return encodeKey(SCHEMA_CHANGE_PROGRESS, oid);
     }
 
-    static byte[] encodeObjectKey(int oid) {
+    public static byte[] encodeObjectKey(int oid) {
         return encodeKey(OBJECT, oid);
     }
 

@@ -39,6 +39,20 @@ public record Sequence(
         return copy(newHeader, generation, ownerTableOid, ownerColumnId);
     }
 
+    public boolean isInRange(long value) {
+        return value >= minValue && value <= maxValue;
+    }
+
+    /** Returns whether value precedes otherValue in the direction of the increment. */
+    public boolean isBefore(long value, long otherValue) {
+        return increment > 0 ? value < otherValue : value > otherValue;
+    }
+
+    /** Returns whether value is beyond the end of the range, in the direction of the increment. */
+    public boolean isPastLimit(long value) {
+        return isBefore(increment > 0 ? maxValue : minValue, value);
+    }
+
     public Sequence withOwnerColumn(int tableOid, int columnId) {
         return copy(header, generation, tableOid, columnId);
     }

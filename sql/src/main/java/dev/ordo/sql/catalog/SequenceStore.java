@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SequenceStore {
     /** A counter: the next value is {@code lastValue} itself unless {@code isCalled}. */
-    public record Counter(long lastValue, boolean isCalled) {}
+    public record Counter(long lastValue, boolean isCalled) {
+        /** Returns whether all remaining values of sequence come after value. */
+        public boolean hasPassed(Sequence sequence, long value) {
+            return sequence.isBefore(value, lastValue) || (value == lastValue && isCalled);
+        }
+    }
 
     /** The values {@code firstValue + i * increment}, for i from 0 to {@code valueCount - 1}. */
     public record Reservation(long firstValue, int valueCount) {}
@@ -56,8 +61,7 @@ public final class SequenceStore {
     private static long getSuccessor(Sequence sequence, long value) {
         boolean isAscending = sequence.increment() > 0;
         // A reservation that was concurrent with ALTER SEQUENCE may have passed the new limit.
-        boolean isPastLimit = isAscending ? value > sequence.maxValue() : value < sequence.minValue();
-        if (!isPastLimit && countRemainingSteps(sequence, value) != 0) {
+        if (!sequence.isPastLimit(value) && countRemainingSteps(sequence, value) != 0) {
             return value + sequence.increment();
         }
         if (sequence.isCyclic()) {
@@ -75,7 +79,7 @@ public final class SequenceStore {
      */
     public static void setValue(
             KeyValueTransaction transaction, Catalog catalog, Sequence sequence, long value, boolean isCalled) {
-        if (value < sequence.minValue() || value > sequence.maxValue()) {
+        if (!sequence.isInRange(value)) {
             throw new SqlException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
                     "setval: value " + value + " is out of bounds for sequence \"" + sequence.name() + "\" ("

@@ -18,6 +18,7 @@ import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -137,16 +138,25 @@ final class SequenceCommands {
             checkBounds(
                     sequence,
                     "RESTART",
-                    SequenceStore.peekCounter(context.transaction, previous).lastValue());
+                    reclaimValues(sequence, previous, SequenceStore.peekCounter(context.transaction, previous))
+                            .lastValue());
             return;
         }
         SequenceStore.Counter counter = findOption(options, SequenceOption.Restart.class)
                 .map(restart ->
                         new SequenceStore.Counter(restart.value() == null ? sequence.start() : restart.value(), false))
-                .orElseGet(
-                        () -> SequenceStore.readCounter(context.transaction, previous == null ? sequence : previous));
+                .orElseGet(() -> previous == null
+                        ? SequenceStore.readCounter(context.transaction, sequence)
+                        : reclaimValues(sequence, previous, SequenceStore.readCounter(context.transaction, previous)));
         checkBounds(sequence, "RESTART", counter.lastValue());
         SequenceStore.writeCounter(context.transaction, sequence, counter);
+    }
+
+    /** Returns counter, without the unused reserved values if it is past the limit of sequence. */
+    private SequenceStore.Counter reclaimValues(Sequence sequence, Sequence previous, SequenceStore.Counter counter) {
+        return sequence.isPastLimit(counter.lastValue())
+                ? Objects.requireNonNullElse(context.execution.reclaimSequenceValues(previous, sequence), counter)
+                : counter;
     }
 
     private Sequence changeOwnerColumn(Sequence sequence, @Nullable ObjectName columnName) {
@@ -183,7 +193,7 @@ final class SequenceCommands {
 
     private static void checkBounds(Sequence sequence, String option, long value) {
         checkParameter(
-                value >= sequence.minValue() && value <= sequence.maxValue(),
+                sequence.isInRange(value),
                 option + " value (" + value + ") must be between MINVALUE (" + sequence.minValue() + ") and MAXVALUE ("
                         + sequence.maxValue() + ")");
     }

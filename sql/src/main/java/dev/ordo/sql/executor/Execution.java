@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -576,5 +577,15 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public void reportMemberScan(int tableOid, int memberOid) {
         context.reportMemberScan(tableOid, memberOid);
+    }
+
+    @Override
+    public void reportSetval(Sequence sequence) {
+        context.reportSetval(sequence);
+    }
+
+    @Override
+    public SequenceStore.@Nullable Counter reclaimSequenceValues(Sequence previous, Sequence altered) {
+        return context.reclaimSequenceValues(previous, altered);
     }
 }

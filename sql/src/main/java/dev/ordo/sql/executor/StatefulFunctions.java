@@ -196,6 +196,7 @@ public final class StatefulFunctions {
         boolean isCalled = arguments.length < 3 || (Boolean) requireNonNull(arguments[2]);
         SequenceStore.setValue(execution.getTransaction(), execution.getCatalog(), sequence, value, isCalled);
         execution.reloadCatalog();
+        execution.reportSetval(sequence.withNextGeneration());
         if (isCalled) {
             execution.setCurrentSequenceValue(sequence, value);
         }

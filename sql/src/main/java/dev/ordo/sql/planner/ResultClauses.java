@@ -23,7 +23,15 @@ final class ResultClauses {
     private final Scalar limit;
     private final Scalar offset;
 
+    /** Null, or a condition that is evaluated as each row is fetched. The rows that it rejects do not count. */
+    private final @Nullable Scalar fetchCondition;
+
     ResultClauses(Binder binder, Query query, Scope scope) {
+        this(binder, query, scope, null);
+    }
+
+    ResultClauses(Binder binder, Query query, Scope scope, @Nullable Scalar fetchCondition) {
+        this.fetchCondition = fetchCondition;
         this.binder = binder;
         this.query = query;
 
@@ -103,8 +111,11 @@ final class ResultClauses {
             BitSet keptSlots = Source.unite(
                     Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
             lateSetCalls.forEach(call -> keptSlots.or(Source.collectSlots(call.arguments())));
-            boolean isBounded =
-                    !isDistinctLast && claimedKeySlots.isEmpty() && !limit.isVolatile() && !offset.isVolatile();
+            boolean isBounded = !isDistinctLast
+                    && claimedKeySlots.isEmpty()
+                    && fetchCondition == null
+                    && !limit.isVolatile()
+                    && !offset.isVolatile();
             source = new Source.Sorted(
                     source,
                     order,
@@ -119,6 +130,15 @@ final class ResultClauses {
         if (!lateSetCalls.isEmpty()) {
 
             source = SelectBlock.expandSets(binder, source, lateSetCalls, binder.allocateSlots(1));
+        }
+        if (fetchCondition != null) {
+            Plan plan = binder.planner.plan(source);
+            List<Scalar> conditions = List.of(fetchCondition);
+            source = new Source.Planned(
+                    plan.withOperator(Operators.Filter.create(plan.operator(), conditions)),
+                    source,
+                    conditions,
+                    new BitSet());
         }
         if (!claimedKeySlots.isEmpty()) {
             Plan plan = binder.planner.plan(source);

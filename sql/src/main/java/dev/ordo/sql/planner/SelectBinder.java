@@ -62,7 +62,7 @@ final class SelectBinder {
         if (select.items().isEmpty() && select.from().isEmpty() && select.where() == null) {
             binder.denyReplayBefore(3, "a SELECT without columns and tables");
         }
-        addRowVersions();
+        Scalar fetchCondition = addRowVersions();
         columnCount = targets.size();
         if (columnCount > MAX_COLUMN_COUNT) {
             throw Binder.createError(
@@ -106,7 +106,7 @@ final class SelectBinder {
         List<Scalar> distinctKeys = distinctTargets.stream()
                 .map(index -> targets.get(index).value())
                 .toList();
-        return new ResultClauses(binder, query, from.createScope(outerScope))
+        return new ResultClauses(binder, query, from.createScope(outerScope), fetchCondition)
                 .apply(
                         new BoundQuery(source, targets.subList(0, columnCount)),
                         order,
@@ -115,10 +115,11 @@ final class SelectBinder {
                         expandsSetsLast ? block.setCalls : List.of());
     }
 
+    /** Returns the condition under which a locking cursor returns a row, or null for any other query. */
     @SuppressWarnings("ReferenceEquality")
-    private void addRowVersions() {
+    private @Nullable Scalar addRowVersions() {
         if (query != binder.lockingCursorQuery) {
-            return;
+            return null;
         }
         List<Scalar> keys = new ArrayList<>();
         for (Scope.RangeVariable variable : from.variables()) {
@@ -133,9 +134,7 @@ final class SelectBinder {
         }
         RowVersions versions = new RowVersions(keys);
         targets.add(new NamedValue("versions", versions));
-        if (query.limit() != null || query.offset() != null) {
-            source = source.filter(List.of(new RowsUnchanged(versions))); // Skipped rows must not count.
-        }
+        return new RowsUnchanged(versions);
     }
 
     private ExpressionBinder createBinder(String clauseName) {

@@ -1,0 +1,78 @@
+package dev.ordo.statemachine;
+
+import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the messages that change the counter of a sequence outside any transaction. */
+final class SequenceCounters {
+    private final StoreWriter writer;
+    private final CatalogStore catalogStore;
+
+    SequenceCounters(StoreWriter writer, CatalogStore catalogStore) {
+        this.writer = writer;
+        this.catalogStore = catalogStore;
+    }
+
+    Outcome reserveValues(Message.ReserveSequence reserve) {
+        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        Sequence sequence = findSequence(transaction, reserve.sequenceOid(), reserve.generation());
+        if (sequence == null) {
+            return new Outcome.Failed(new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: the sequence with oid=%d was changed concurrently; retry"
+                            .formatted(reserve.sequenceOid())));
+        }
+        try {
+            SequenceStore.Reservation block = SequenceStore.reserve(transaction, sequence, reserve.valueCount());
+            applyWrites(transaction);
+            return new Outcome.Block(block.firstValue(), block.valueCount());
+        } catch (SqlException e) {
+            return new Outcome.Failed(e);
+        }
+    }
+
+    void skipValues(Message.SkipSequenceValues skip) {
+        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        Sequence sequence = findSequence(transaction, skip.sequenceOid(), skip.generation());
+        if (sequence != null
+                && sequence.isInRange(skip.lastValue())
+                && !SequenceStore.readCounter(transaction, sequence).hasPassed(sequence, skip.lastValue())) {
+            SequenceStore.writeCounter(transaction, sequence, new SequenceStore.Counter(skip.lastValue(), true));
+            applyWrites(transaction);
+        }
+    }
+
+    void returnValues(Message.ReturnSequenceValues unused) {
+        BufferedTransaction transaction = new BufferedTransaction(writer, ReadMode.BLOCKING);
+        Sequence sequence = findSequence(transaction, unused.sequenceOid(), unused.generation());
+        if (sequence != null
+                && SequenceStore.readCounter(transaction, sequence)
+                        .equals(new SequenceStore.Counter(unused.lastValue(), true))) {
+            long predecessor = unused.firstValue() - sequence.increment();
+            boolean hasPredecessor =
+                    sequence.isBefore(predecessor, unused.firstValue()) && sequence.isInRange(predecessor);
+            SequenceStore.writeCounter(
+                    transaction,
+                    sequence,
+                    new SequenceStore.Counter(hasPredecessor ? predecessor : unused.firstValue(), hasPredecessor));
+            applyWrites(transaction);
+        }
+    }
+
+    private @Nullable Sequence findSequence(BufferedTransaction transaction, int oid, int generation) {
+        return catalogStore.load(transaction).findObject(oid) instanceof Sequence sequence
+                        && sequence.generation() == generation
+                ? sequence
+                : null;
+    }
+
+    private void applyWrites(BufferedTransaction transaction) {
+        transaction.getNetWrites().forEach(write -> write.applyTo(writer));
+    }
+}

@@ -1,0 +1,53 @@
+package dev.ordo.transaction;
+
+import static dev.ordo.transaction.TestClient.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.ordo.statemachine.Message;
+import org.junit.jupiter.api.Test;
+
+class SetvalRollbackTest {
+    private static final String NEXTVAL_QUERY = "SELECT nextval('tickets')";
+
+    private final VirtualCluster cluster = new VirtualCluster(3);
+    private final TestClient client = cluster.connect(1);
+    private final TestClient remoteClient = cluster.connect(2);
+
+    @Test
+    void rollbackOfSetvalKeepsLaterNextvalCalls() {
+        client.run("CREATE SEQUENCE tickets START 101");
+        client.execute("SELECT setval('tickets', 100)");
+        assertThat(readRows(client.execute(NEXTVAL_QUERY))).containsExactly("101");
+        client.rollback();
+
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("102");
+    }
+
+    @Test
+    void otherSitesDropTheDrawnValuesFromTheirBlocks() {
+        client.run("CREATE SEQUENCE tickets INCREMENT -1");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("-1");
+        client.execute("SELECT setval('tickets', -2, false)");
+        assertThat(readRows(client.execute(NEXTVAL_QUERY + " FROM generate_series(1, 2)")))
+                .containsExactly("-2", "-3");
+        client.rollback();
+        cluster.settle();
+
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("-4");
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("-33");
+    }
+
+    @Test
+    void recallTakesBackOnlyTheUnusedEndOfTheLastBlock() {
+        client.run("CREATE SEQUENCE tickets");
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("1");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("33");
+
+        cluster.apply(new Message.RecallSequenceValues(
+                Integer.parseInt(client.run("SELECT 'tickets'::regclass::oid").getFirst())));
+        cluster.settle();
+
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("34");
+        assertThat(Long.parseLong(remoteClient.run(NEXTVAL_QUERY).getFirst())).isGreaterThan(64);
+    }
+}

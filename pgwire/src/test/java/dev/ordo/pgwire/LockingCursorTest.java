@@ -1,0 +1,76 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A row that its transaction changes ahead of a locking cursor is not returned, does not count, and has no effects. */
+class LockingCursorTest extends ServerFixture {
+    @BeforeEach
+    void insertSeats() throws IOException {
+        client.queryRows("INSERT INTO seats SELECT generate_series(2, 4), 0; CREATE SEQUENCE calls");
+        client.queryRows(
+                "CREATE FUNCTION sell_seat(seat_id int) RETURNS int LANGUAGE sql AS 'UPDATE seats SET sold = sold + 1 WHERE id = seat_id RETURNING id'");
+    }
+
+    private void fetchAroundDeletion(String query) throws IOException {
+        client.pipeline("BEGIN").parse("", query).bind("p", "");
+        assertThat(client.execute("p", 1).sync()).endsWith("D:1", "s", "Z:T");
+        client.queryRows("DELETE FROM seats WHERE id = 3");
+
+        assertThat(client.execute("p", 0).sync()).containsExactly("D:2", "D:4", "C:SELECT 2", "Z:T");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "set_config('app.tenant', 'a', true) = 'a'",
+                "pg_try_advisory_xact_lock(id)",
+                "pg_try_advisory_xact_lock_shared(id)",
+                "nextval('calls') = id"
+            })
+    void lockingPortalWithSideEffectsSkipsRowsThatItsTransactionHasDeleted(String condition) throws IOException {
+        fetchAroundDeletion("SELECT id FROM seats WHERE " + condition + " ORDER BY id FOR UPDATE");
+    }
+
+    @Test
+    void lockingPortalReturnsTheRowsThatItsOwnFunctionUpdates() throws IOException {
+        fetchAroundDeletion("SELECT sell_seat(id) FROM seats ORDER BY id + sold FOR UPDATE");
+
+        assertThat(client.queryRows("COMMIT; SELECT sold FROM seats")).containsExactly("1", "1", "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id LIMIT 3 FOR UPDATE",
+                "id + sold LIMIT 3 FOR UPDATE",
+                "id + sold LIMIT 3 FOR UPDATE SKIP LOCKED"
+            })
+    void suspendedPortalFillsItsLimit(String clauses) throws IOException {
+        fetchAroundDeletion("SELECT id FROM seats ORDER BY " + clauses);
+    }
+
+    @Test
+    void lockingCursorSkipsDeletedRowsBeforeItsLimit() throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT id FROM seats ORDER BY id LIMIT 2 FOR UPDATE");
+        client.queryRows("DELETE FROM seats WHERE id = 1");
+
+        assertThat(client.queryRows("FETCH ALL FROM c")).isEqualTo(List.of("2", "3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "SKIP LOCKED"})
+    void fetchedRowsAreCertified(String waitPolicy) throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT * FROM seats LIMIT 2 FOR UPDATE " + waitPolicy);
+        client.queryRows("FETCH c; INSERT INTO seats VALUES (9, 0)");
+        otherClient.queryRows("SELECT sell_seat(1)");
+
+        assertThat(client.query("COMMIT")).contains("E:40001");
+    }
+}

@@ -1,0 +1,74 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The counter of a sequence after a rollback of setval, and under a limit that is below its reserved values. */
+class SequenceCounterTest extends ServerFixture {
+    private static final String NEXT = "SELECT nextval('tickets')";
+    private static final String SETVAL = "SELECT setval('tickets', 100)";
+
+    @BeforeEach
+    void createSequence() throws IOException {
+        client.queryRows("CREATE SEQUENCE tickets");
+        assertThat(client.queryRows(NEXT)).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN; %s; ROLLBACK",
+                "%s; SELECT 1 / 0",
+                "BEGIN; SAVEPOINT s; %s; ROLLBACK TO s",
+                "BEGIN; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT",
+                "BEGIN; %s; SELECT setval('tickets', 50); SELECT nextval('tickets'); ROLLBACK",
+                "BEGIN; SELECT setval('tickets', 50); SAVEPOINT s; %s; ROLLBACK TO s",
+                "BEGIN; SELECT setval('tickets', 50); SAVEPOINT s; %s; ROLLBACK TO s; ROLLBACK",
+                "BEGIN; ALTER SEQUENCE tickets CACHE 2; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT",
+                "BEGIN; ALTER SEQUENCE tickets RESTART; SAVEPOINT s; %s; ROLLBACK TO s; COMMIT",
+                "DO $$ BEGIN PERFORM setval('tickets', 100); PERFORM nextval('tickets') / 0; EXCEPTION WHEN others THEN NULL; END $$"
+            })
+    void valuesThatFollowSetvalSurviveARollback(String script) throws IOException {
+        client.query(script.replace("%s", SETVAL + "; " + NEXT));
+
+        assertThat(client.queryRows(NEXT)).containsExactly("102");
+    }
+
+    @Test
+    void valuesThatFollowSetvalSurviveAFailedCommit() throws IOException {
+        client.queryRows("BEGIN; SELECT * FROM seats; " + SETVAL + "; " + NEXT);
+        otherClient.queryRows("UPDATE seats SET sold = 1");
+        assertThat(client.query("COMMIT")).contains("E:40001");
+
+        assertThat(otherClient.queryRows(NEXT)).containsExactly("102");
+    }
+
+    @Test
+    void rollbackOfRestartUndoesLaterValues() throws IOException {
+        client.queryRows("BEGIN; SAVEPOINT s; " + SETVAL + "; ROLLBACK TO s; ALTER SEQUENCE tickets RESTART 500; "
+                + NEXT + "; ROLLBACK");
+
+        assertThat(client.queryRows(NEXT)).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MAXVALUE 10", "MAXVALUE 10 START 3", "MAXVALUE 10; ALTER SEQUENCE tickets MAXVALUE 5"})
+    void maxValueMayBeBelowUnusedReservedValues(String options) throws IOException {
+        client.queryRows("ALTER SEQUENCE tickets " + options);
+
+        assertThat(client.queryRows(NEXT)).containsExactly("2");
+    }
+
+    @Test
+    void maxValueMustNotBeBelowAUsedValue() throws IOException {
+        client.queryRows(NEXT + " FROM generate_series(2, 11)");
+
+        assertThat(client.query("ALTER SEQUENCE tickets MAXVALUE 10")).contains("E:22023");
+        assertThat(client.queryRows(NEXT)).containsExactly("12");
+    }
+}
