@@ -1,6 +1,6 @@
 # A deferred NOT VALID key fails on an older orphan
 
-Status: open
+Status: fixed
 
 Found by the independent test of SQL at 13a8d40.
 
@@ -9,9 +9,9 @@ value. Nothing is stored.
 
 Cause: a deferred check remembers the value, not the row.
 
-Fix: none yet. A check would have to follow its row through changes of the primary key and rollbacks; one that remembers
-only the row key could miss a real violation.
+Fix: the check of an unvalidated key also remembers its rows, and a row that moves is recorded again. It passes if none of them
+has the value any more. After a change of the parent or a rewrite of the table, every row counts.
 
-Cost: none.
+Cost: one row key in memory for each such write.
 
-Test: `DeferredConstraintsTest`, expected to fail.
+Test: `DeferredConstraintsTest`.

@@ -1,6 +1,6 @@
 # A large COPY is not staged if Sync arrives late
 
-Status: open
+Status: fixed
 
 Found by the review of [an earlier fix](bug-late-sync-refuses-hold-cursor.md).
 
@@ -10,6 +10,9 @@ Otherwise it is one transaction, to which the size limit applies.
 Cause: `CopyLoad` selects its strategy at Execute. It cannot wait for the next message, because the client may wait for
 CopyInResponse first.
 
-Fix: none.
+Fix: such a load is staged as one in a block is. Its hidden parts commit, and the step that shows them stays in the implicit
+transaction until Sync.
 
-Test: `OpenSessionBugsTest.largeCopyIsStagedIfSyncArrivesLate`, which is expected to fail.
+Cost: as any staged load, it gets 40001 if its table gets other rows meanwhile.
+
+Test: `LateSyncCopyTest`.

@@ -1,6 +1,6 @@
 # A migration's unreplayable expression conflicts with every writer
 
-Status: open
+Status: fixed
 
 Found by the independent test of transactions at 13a8d40.
 
@@ -8,10 +8,11 @@ Found by the independent test of transactions at 13a8d40.
 
 **Cause.** The apply thread checks the changed rows, and it runs only the replayable subset.
 
-**Fix.** None yet. The origin could check the rows that changed before COMMIT, but not those that change while it is in flight.
+**Fix.** If the apply thread could not evaluate the checks, `OriginChecks` does so at COMMIT for the rows that have changed. Only
+later changes are certified.
 
-**Failed attempts.** None.
+**Cost.** Those rows are checked up to twice at the origin. A write that commits while the migration's commit is in flight is a
+conflict, as is any write beside such an index expression: only unbounded work on the apply thread could check it. Outside a
+block, both run online.
 
-**Cost.** None.
-
-**Test.** `OpenCommitBugsTest`, as an expected failure.
+**Test.** `UnreplayableCheckTest`.

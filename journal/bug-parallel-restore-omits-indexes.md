@@ -1,6 +1,6 @@
 # `pg_restore --jobs` can fail to create indexes and constraints
 
-Status: open
+Status: fixed
 
 Found by the check of [the fix for large tables](bug-parallel-restore-leaves-table-empty.md).
 
@@ -10,9 +10,9 @@ row is missing.
 Cause: a table has at most one online schema change, and [other DDL is refused](../docs/schema-changes.md) meanwhile, where
 PostgreSQL waits.
 
-Fix: none yet. Waiting would replace that documented error. Run the printed statements again, or restore `--section post-data`
-with one job.
+Fix: a statement that can run online waits for the other change, and tries again every 100 ms. `lock_timeout`, `statement_timeout`
+and a cancel request end the wait. Other DDL gets 55006, as documented.
 
-Cost: none.
+Cost: a second index build blocks, where it failed at once.
 
-Test: `ParallelRestoreTest.secondIndexBuildOfATableWaitsForTheFirst` is expected to fail.
+Test: `ParallelRestoreTest.secondIndexBuildOfATableWaitsForTheFirst`.

@@ -46,7 +46,7 @@ final class CopyCommands {
                 startCopyOut(copy, portal, mode);
                 return null;
             }
-            load = new CopyLoad(copy, context, block, portal.isAloneInTransaction, mode);
+            load = new CopyLoad(copy, context, block, portal, mode);
         }
         if (!load.isCommittingPart()) {
             bufferReservation.resize(load.getBufferBytes());

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So is a load that follows BEGIN and the TRUNCATE of its empty table, as in a parallel restore. The block's COMMIT
  * makes its rows visible. Its first part is repeated without rows, so that it is short enough to commit beside the other jobs' DDL.
+ * An implicit transaction whose Sync has not arrived is treated as such a block.
  */
 final class CopyLoad {
     /** The data that is collected for one hand-off to a worker. */
@@ -101,19 +102,24 @@ final class CopyLoad {
 
     private long committedSkippedRowCount;
 
-    CopyLoad(Copy copy, SessionContext context, TransactionBlock block, boolean isAloneInTransaction, ReadMode mode) {
+    CopyLoad(Copy copy, SessionContext context, TransactionBlock block, Portal portal, ReadMode mode) {
         this.copy = copy;
         this.context = context;
         this.block = block;
         this.valueContext = block.valueContext.createFileContext();
-        this.isInBlock = block.canStageLoadInBlock(requireNonNull(copy.table()));
+        boolean isAtomic = context.settings.getValues().isOn(Setting.ATOMIC_COPY);
+        // After Execute, the client may await CopyInResponse before it shows whether other statements follow.
+        boolean mayBeAlone =
+                portal.isAloneInTransaction || (context.objects.containsPortal(portal) && block.canCommitInParts());
+        this.isInBlock = block.canStageLoadInBlock(requireNonNull(copy.table()))
+                || (mayBeAlone && !portal.isAloneInTransaction && isAtomic);
         this.inserter = openInserter(block.beginStatement(), mode);
         this.columns = inserter.getColumns();
         if (isInBlock) {
             this.strategy = Strategy.STAGED_PARTS;
-        } else if (!isAloneInTransaction) {
+        } else if (!mayBeAlone) {
             this.strategy = Strategy.SINGLE_TRANSACTION;
-        } else if (!context.settings.getValues().isOn(Setting.ATOMIC_COPY)) {
+        } else if (!isAtomic) {
             this.strategy = Strategy.VISIBLE_PARTS;
         } else {
             this.strategy = Strategy.STAGED_PARTS;
@@ -325,7 +331,7 @@ final class CopyLoad {
     private @Nullable Suspension commitPart(ReadMode mode) {
         Suspension delay = null;
         try {
-            Suspension suspension = block.commitPart(mode);
+            Suspension suspension = block.commitPart(isInBlock, mode);
             if (suspension != null) {
                 return suspension;
             }

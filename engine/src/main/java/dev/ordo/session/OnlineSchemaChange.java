@@ -17,6 +17,7 @@ final class OnlineSchemaChange {
     private final SchemaChangeDriver driver;
     private final SessionContext context;
     private final TransactionBlock block;
+    private final long startNanos = System.nanoTime();
 
     /** The result of the step that is committing. */
     private @Nullable QueryResult stepResult;
@@ -47,6 +48,10 @@ final class OnlineSchemaChange {
             } catch (SqlException e) {
                 stepResult = null;
                 block.rollbackPart();
+                if (driver.isBlockedByOtherChange(e)) {
+                    checkLockTimeout(e);
+                    return Suspension.createOverloadDelay();
+                }
                 driver.handleError(e);
                 if (e.state() == SqlState.QUERY_CANCELED) {
                     // The steps that undo the change must not be interrupted in turn.
@@ -61,6 +66,14 @@ final class OnlineSchemaChange {
         return null;
     }
 
+    private void checkLockTimeout(SqlException obstacle) {
+        long timeoutNanos = context.getLockTimeoutNanos();
+        if (timeoutNanos > 0 && System.nanoTime() - startNanos >= timeoutNanos) {
+            throw new SqlException(
+                    SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout: " + obstacle.getMessage());
+        }
+    }
+
     private @Nullable Suspension runStep(String step, ReadMode mode) {
         QueryResult result = stepResult;
         if (result == null) {
@@ -73,7 +86,7 @@ final class OnlineSchemaChange {
             result = transaction.execute(transaction.prepare(step, List.of(), mode), Portal.NO_PARAMETERS, mode);
             stepResult = result;
         }
-        Suspension suspension = block.commitPart(mode);
+        Suspension suspension = block.commitPart(false, mode);
         if (suspension == null) {
             stepResult = null;
             QueryResult replayed = result.getReplayedResult();

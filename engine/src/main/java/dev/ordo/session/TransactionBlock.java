@@ -86,7 +86,7 @@ final class TransactionBlock {
     /** The only work of the engine's transaction, if it can run again after a conflict at COMMIT. */
     private @Nullable RepeatableOperation repeatableOperation;
 
-    /** Whether the engine's transaction is ending in the middle of a statement. */
+    /** Whether the engine's transaction is ending in the middle of the client's. */
     private boolean isEndingPart;
 
     private @Nullable CompletableFuture<Long> outcome;
@@ -436,9 +436,9 @@ final class TransactionBlock {
 
     /** As {@link #commit}, in the middle of a statement: the settings stay in effect, and a block continues. */
     @Nullable
-    Suspension commitPart(ReadMode mode) {
+    Suspension commitPart(boolean isBlock, ReadMode mode) {
         SessionSettings.Checkpoint settings = context.settings.createCheckpoint();
-        isEndingPart = true;
+        isEndingPart = isBlock;
         try {
             Suspension suspension = commit(mode, false); // Its caller retries, with smaller parts.
             if (suspension == null) {
@@ -507,7 +507,7 @@ final class TransactionBlock {
     private void endTransaction(boolean isCommit) {
         truncatedTable = null;
         repeatableOperation = null;
-        if (isEndingPart && state == State.IN_BLOCK) {
+        if (isEndingPart) {
             transaction = null;
             outcome = null;
             return;

@@ -2,6 +2,10 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.engine.NewMembers;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.StoreReader;
+import dev.ordo.storage.VersionedValue;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,6 +16,16 @@ import java.util.stream.Stream;
  * @param changedKeys the rows that differ between the snapshot and the state at validatedSeqno
  */
 public record IndexBuild(byte[] table, long validatedSeqno, List<byte[]> changedKeys) {
+    /** Adds the rows that state has at changedKeys to members. */
+    public static void addRows(NewMembers members, List<byte[]> changedKeys, StoreReader state) {
+        for (byte[] key : changedKeys) {
+            VersionedValue row = state.get(key, ReadMode.BLOCKING);
+            if (row != null) {
+                members.addRow(key, row.value());
+            }
+        }
+    }
+
     void encode(ByteWriter out) {
         out.writeSizedBytes(table).writeVarLong(validatedSeqno).writeVarInt(changedKeys.size());
         changedKeys.forEach(out::writeSizedBytes);

@@ -3,11 +3,13 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.engine.NewMembers;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.SnapshotExpiredException;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreReader;
+import java.util.List;
 
 /**
  * Plans, at the origin, what certification will plan for one commit's predicate reads and index builds. What fails here would
@@ -35,10 +37,19 @@ public final class PredicatePlanning {
 
     /** The same for the {@link IndexBuild#table} encodedTable. */
     public boolean tryPlanMembers(byte[] encodedTable) {
+        return tryPlan(() -> bindMembers(encodedTable));
+    }
+
+    /** Returns whether certification would accept the rows of encodedTable that state has at changedKeys. */
+    public boolean tryAddRows(byte[] encodedTable, List<byte[]> changedKeys, StoreReader state) {
+        return tryPlan(() -> IndexBuild.addRows(bindMembers(encodedTable), changedKeys, state));
+    }
+
+    private NewMembers bindMembers(byte[] encodedTable) {
         BufferedTransaction transaction = new BufferedTransaction(snapshot, ReadMode.BLOCKING);
         Catalog catalog = sqlEngine.getCatalogStore().load(transaction);
-        return tryPlan(() -> IndexCatchUp.bindMembers(
-                sqlEngine, catalog, (Table) CatalogCodec.decode(encodedTable, catalog), transaction, context));
+        return IndexCatchUp.bindMembers(
+                sqlEngine, catalog, (Table) CatalogCodec.decode(encodedTable, catalog), transaction, context);
     }
 
     private static boolean tryPlan(Runnable planner) {

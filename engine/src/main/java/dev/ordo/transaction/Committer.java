@@ -46,7 +46,8 @@ final class Committer {
                 RangeValidation.isNeeded(site, transaction) ? new RangeValidation(site, transaction) : null;
         List<PredicateRead> predicateReads = transaction.filteredScans.createPredicateReads(transactionTimestamp);
         List<IndexBuild> indexBuilds =
-                transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds();
+                transaction.memberScans.isEmpty() ? List.of() : transaction.memberScans.createIndexBuilds(connection);
+
         PublicationRenames.checkRecordable(site, transaction);
         site.heapLimit.checkTransactionSize(transaction, connection.client.getRoleName());
         List<Step> steps = transaction.isReplayable() && site.stateMachine.isReplayEnabled()

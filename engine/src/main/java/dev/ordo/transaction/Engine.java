@@ -272,6 +272,7 @@ public final class Engine implements AutoCloseable {
     /** Applies the next uniformly delivered entry. */
     public void applyEntry(DecodedEntry entry) {
         site.stateMachine.apply(entry);
+        site.confirmation.recordApplied(entry);
         unpublishedEntries.add(entry);
         for (Message message : entry.getMessages()) {
             CommandListener listener = message instanceof Message.Command ? commandListener : null;
@@ -329,7 +330,7 @@ public final class Engine implements AutoCloseable {
             if (isRemote(entry)) {
                 discardEntry(entry);
             } else {
-                site.submitter.handlePublished(entry);
+                site.confirmation.deliverOutcomes(entry);
             }
         }
         // A report releases commits, so a second process with a replica's id, which gets no lease, must not send any.
@@ -353,6 +354,9 @@ public final class Engine implements AutoCloseable {
                 site.lease.revoke();
                 site.submitter.close();
                 site.cluster.reportDivergence(lease.digestSeqno());
+            }
+            if (site.digests.hasSameDigest(lease)) {
+                site.confirmation.recordMatch(originSiteId, lease.digestSeqno());
             }
         } else if (message instanceof Message.EndReplicaRun end && ((Outcome.Answer) outcome).value()) {
             site.replicas.handleRunEnd(end.replicaId(), entry.getSeqno());

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ final class MemberScans {
     private final RecordingTransaction transaction;
     private final Map<Integer, List<Scan>> scansByTableOid = new TreeMap<>();
     private @Nullable List<Table> exemptTables;
+
+    /** The exempt tables whose new checks the apply thread cannot plan. */
+    private final List<Table> originCheckedTables = new ArrayList<>();
 
     MemberScans(SiteServices site, RecordingTransaction transaction) {
         this.site = site;
@@ -113,7 +117,9 @@ final class MemberScans {
 
     /** Returns the ids of the tables whose change logs {@link #createIndexBuilds} relies on. */
     List<Integer> listStorageIds() {
-        return listIndexedTables().stream().map(Table::storageId).toList();
+        return Stream.concat(listIndexedTables().stream(), originCheckedTables.stream())
+                .map(Table::storageId)
+                .toList();
     }
 
     /** Returns the indexes, in the transaction's reads, of those that need no certification. */
@@ -131,10 +137,22 @@ final class MemberScans {
     }
 
     /** Compares each indexed table with its latest state. Throws 40001 if too many rows differ. */
-    List<IndexBuild> createIndexBuilds() {
+    List<IndexBuild> createIndexBuilds(Connection connection) {
+        OriginChecks originChecks = new OriginChecks(connection, transaction);
+        List<Table> indexedTables = listIndexedTables();
+        for (Table table : originCheckedTables) {
+            try (Snapshot latest = site.store.acquireSnapshot()) {
+                List<byte[]> keys = listChangedKeys(table, latest);
+                originChecks.certifyLaterChanges(
+                        table,
+                        keys.size() <= IndexCatchUp.MAX_ENTRY_COUNT
+                                && originChecks.satisfiesChecks(table, keys, latest),
+                        latest);
+            }
+        }
         List<IndexBuild> builds = new ArrayList<>();
         long byteCount = 0;
-        for (Table table : listIndexedTables()) {
+        for (Table table : indexedTables) {
             try (Snapshot latest = site.store.acquireSnapshot()) {
                 IndexBuild build =
                         new IndexBuild(CatalogCodec.encode(table), latest.getSeqno(), listChangedKeys(table, latest));
@@ -147,6 +165,17 @@ final class MemberScans {
                                     "could not serialize access: the concurrent changes of %s exceed maxRowCount=%d or maxKeyBytes=%d"
                                             .formatted(table.name(), IndexCatchUp.MAX_ENTRY_COUNT, MAX_MESSAGE_BYTES))
                             .withHint("Add the index or constraint outside a transaction block.");
+                }
+                if (!table.checks().isEmpty()
+                        && !createPlanning(0)
+                                .tryAddRows(
+                                        CatalogCodec.encode(OriginChecks.selectChecks(table)),
+                                        build.changedKeys(),
+                                        latest)
+                        && originChecks.satisfiesChecks(table, build.changedKeys(), latest)) {
+                    originChecks.certifyLaterChanges(table, true, latest);
+                    build = new IndexBuild(
+                            CatalogCodec.encode(table.withChecks(List.of())), latest.getSeqno(), build.changedKeys());
                 }
                 builds.add(build);
             }
@@ -220,14 +249,20 @@ final class MemberScans {
         List<Table> plannedTables = new ArrayList<>();
         long byteCount = 0;
         for (Table table : tables) {
-            if (!NewMembers.isEmpty(table)) {
-                byte[] definition = CatalogCodec.encode(table);
-                if (byteCount + definition.length > MAX_DEFINITION_BYTES || !planning.tryPlanMembers(definition)) {
-                    continue;
+            for (Table planned :
+                    table.checks().isEmpty() ? List.of(table) : List.of(table, table.withChecks(List.of()))) {
+                byte[] definition = NewMembers.isEmpty(planned) ? new byte[0] : CatalogCodec.encode(planned);
+                if (definition.length == 0
+                        || (byteCount + definition.length <= MAX_DEFINITION_BYTES
+                                && planning.tryPlanMembers(definition))) {
+                    byteCount += definition.length;
+                    plannedTables.add(planned);
+                    if (!planned.equals(table)) {
+                        originCheckedTables.add(table);
+                    }
+                    break;
                 }
-                byteCount += definition.length;
             }
-            plannedTables.add(table);
         }
         return plannedTables;
     }

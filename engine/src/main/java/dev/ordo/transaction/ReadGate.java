@@ -35,6 +35,10 @@ final class ReadGate {
 
     /** Returns a future that completes when {@link #checkOpen} passes, or when waiting for that is in vain. The lease can end before the caller resumes, so it calls again until the future is complete at once. */
     CompletableFuture<Void> awaitOpen(TransactionOptions options, boolean hasSnapshot) {
+        if (!isStateConfirmed() && waitedNanos < site.timeouts.submissionNanos()) {
+            return countWait(site.confirmation.awaitConfirmation(
+                    Long.MAX_VALUE, getAnswerStartNanos() + site.timeouts.submissionNanos()));
+        }
         if ((site.lease.isUsable() && (hasSnapshot || isFreshEnough(options)))
                 || waitedNanos >= site.timeouts.submissionNanos()) {
             return Futures.DONE;
@@ -54,8 +58,15 @@ final class ReadGate {
         return site.lease.isCurrent() && (hasSnapshot || isFreshEnough(options));
     }
 
+    private boolean isStateConfirmed() {
+        return site.confirmation.isConfirmed(Long.MAX_VALUE);
+    }
+
     /** Throws unless the site may answer now. Returns whether the answer must be marked stale. */
     boolean checkOpen(TransactionOptions options, boolean hasSnapshot, boolean isUpdate) {
+        if (!isStateConfirmed() && waitedNanos >= site.timeouts.submissionNanos()) {
+            throw createRefusal(isUpdate);
+        }
         if (isOpen(options, hasSnapshot)) {
             return false;
         }

@@ -536,6 +536,12 @@ final class RecordingTransaction extends BufferedTransaction {
         endStep(null, obstacle);
     }
 
+    /** Certifies range, a watched one, as a new last step that obstacle keeps from replay. */
+    void addValidatedRange(Read range, String obstacle) {
+        addRead(range);
+        endStep(null, obstacle);
+    }
+
     @Override
     public ClaimResult tryClaim(byte[] rowKey, boolean allowDeferral) {
         hasUnrecordedReads = true;

@@ -49,7 +49,14 @@ public final class ReplicationSlots {
 
     /** Returns the site's latest state, which the caller closes. */
     public SharedSnapshot acquireSnapshot() {
-        return new SharedSnapshot(site.store.acquireSnapshot());
+        Snapshot snapshot = site.store.acquireSnapshot();
+        try {
+            site.confirmation.requireConfirmed(snapshot.getSeqno(), ReadMode.BLOCKING);
+        } catch (SqlException e) {
+            snapshot.close();
+            throw e;
+        }
+        return new SharedSnapshot(snapshot);
     }
 
     public Catalog loadCatalog(Snapshot snapshot) {

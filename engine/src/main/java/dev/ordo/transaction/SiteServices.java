@@ -56,6 +56,7 @@ final class SiteServices {
     final SessionRegistry sessions = new SessionRegistry(Runtime.getRuntime().maxMemory() / 4);
     final StatementStatistics statements = new StatementStatistics();
     final HotRows hotRows = new HotRows();
+    final StateConfirmation confirmation = new StateConfirmation(this);
     final OrphanedRequests orphanedRequests = new OrphanedRequests();
     final LongStatements longStatements = new LongStatements();
 

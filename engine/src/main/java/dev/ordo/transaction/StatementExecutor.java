@@ -53,6 +53,7 @@ final class StatementExecutor {
         context.beginStatement(current, mode);
         try {
             T result = work.get();
+            site.confirmation.requireConfirmed(current.getSnapshotSeqno(), mode);
             context.endStatement();
             return result;
         } catch (WouldBlockException e) {

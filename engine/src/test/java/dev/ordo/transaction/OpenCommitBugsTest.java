@@ -21,15 +21,6 @@ class OpenCommitBugsTest {
     private final TestClient client = cluster.connect(1);
 
     @Test
-    void migrationWithAnUnreplayableCheckCommitsBesideAWriter() {
-        client.run("CREATE TABLE stations AS SELECT 'bern' AS name");
-        client.execute("ALTER TABLE stations ADD CHECK (name ~ '^[a-zü]+$')");
-        cluster.connect(1).run("INSERT INTO stations VALUES ('basel')");
-
-        ExpectedFailure.assertStillFails("could not serialize access", client::commit);
-    }
-
-    @Test
     void capturedLargeTransactionLeavesLittleWorkToItsCommit() {
         client.run("CREATE TABLE notes (id int PRIMARY KEY)");
         client.run("CREATE PUBLICATION changes FOR TABLE notes");

@@ -2,8 +2,8 @@ package dev.ordo.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,10 +32,23 @@ class ParallelRestoreTest extends ServerFixture {
     void secondIndexBuildOfATableWaitsForTheFirst() throws IOException {
         otherClient.queryRows("SCHEMA CHANGE START ONLINE CREATE INDEX ON seats (sold)");
 
-        ExpectedFailure.assertStillFails(
-                "55006",
-                () -> assertThat(client.query("ALTER TABLE seats ADD UNIQUE (sold)"))
-                        .doesNotContain("E:55006"));
+        assertThat(client.query("ALTER TABLE seats ADD note text")).contains("E:55006");
+        client.queryRows("SET lock_timeout = 200");
+        assertThat(client.query("ALTER TABLE seats ADD UNIQUE (sold)")).contains("E:55P03");
+        client.queryRows("RESET lock_timeout");
+
+        client.add('Q', "ALTER TABLE seats ADD UNIQUE (sold)").send();
+        await().until(() -> !otherClient
+                .queryRows("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'ALTER%'")
+                .isEmpty());
+        String changeId =
+                otherClient.queryRows("SELECT id FROM ordo_schema_changes").getFirst();
+        otherClient.queryRows("SCHEMA CHANGE STEP " + changeId + " ROWS 10");
+        otherClient.queryRows("SCHEMA CHANGE FINISH " + changeId);
+
+        assertThat(client.readUntilReady()).containsExactly("C:ALTER TABLE", "Z:I");
+        assertThat(client.queryRows("SELECT count(*) FROM pg_index WHERE indisvalid"))
+                .containsExactly("3");
     }
 
     @Test

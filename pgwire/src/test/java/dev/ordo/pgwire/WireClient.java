@@ -52,6 +52,11 @@ final class WireClient implements AutoCloseable {
     List<String> logIn(String userName, String password, Map<String, String> parameters) throws IOException {
         addStartupPacket(PROTOCOL_3_0, userName, parameters).send();
         readMessage();
+        return authenticate(password);
+    }
+
+    /** The rest of {@link #logIn}, after the server has listed its mechanisms. */
+    List<String> authenticate(String password) throws IOException {
         String clientFirst = "n=,r=clientnonce";
         add('p', "SCRAM-SHA-256", clientFirst.length() + 3, ("n,," + clientFirst).getBytes(UTF_8))
                 .send();

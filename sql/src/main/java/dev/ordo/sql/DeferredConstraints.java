@@ -18,9 +18,16 @@ import org.jspecify.annotations.Nullable;
  * examines the final state of the tables, so one left over from a rolled-back statement is harmless.
  */
 public final class DeferredConstraints {
-    /** If any row has the values in the columns of the foreign key, a referenced row must exist. */
+    /**
+     * If any row has the values in the columns of the foreign key, a referenced row must exist.
+     *
+     * @param rowKeys null, or the only rows that count, because the key is not validated for the others
+     */
     public record Check(
-            int tableOid, int foreignKeyOid, @Nullable Object[] values) {}
+            int tableOid,
+            int foreignKeyOid,
+            @Nullable Object[] values,
+            @Nullable List<byte[]> rowKeys) {}
 
     /** The immutable effect of SET CONSTRAINTS so far. A mode is true if it is DEFERRED. */
     public record Modes(@Nullable Boolean modeOfAll, Map<Integer, Boolean> modeByOid) {
@@ -29,6 +36,7 @@ public final class DeferredConstraints {
 
     private static final int CHECK_OVERHEAD_BYTES = 256;
     private static final int KEY_CHECK_OVERHEAD_BYTES = 144;
+    private static final int ROW_KEY_OVERHEAD_BYTES = 24;
 
     private record CheckKey(int foreignKeyOid, ByteBuffer encodedValues) {}
 
@@ -71,13 +79,21 @@ public final class DeferredConstraints {
         return new ArrayList<>(checks.values());
     }
 
-    /** Adds check unless one with the same constraint and encodedValues is pending. */
+    /** Adds check, or its rows to the pending one with the same constraint and encodedValues. It takes over their list. */
     public void addCheck(Check check, byte[] encodedValues) {
         CheckKey key = new CheckKey(check.foreignKeyOid(), ByteBuffer.wrap(encodedValues));
-        if (!checks.containsKey(key)) {
+        Check pending = checks.get(key);
+        if (check.rowKeys() != null) {
+            check.rowKeys().forEach(rowKey -> memoryReserver.accept(ROW_KEY_OVERHEAD_BYTES + rowKey.length));
+        }
+        if (pending == null) {
             memoryReserver.accept(
                     CHECK_OVERHEAD_BYTES + 3 * encodedValues.length); // The values take up to twice their encoding.
             checks.put(key, check);
+        } else if (check.rowKeys() == null) {
+            checks.put(key, new Check(pending.tableOid(), pending.foreignKeyOid(), pending.values(), null));
+        } else if (pending.rowKeys() != null) {
+            pending.rowKeys().addAll(check.rowKeys());
         }
     }
 

@@ -37,6 +37,11 @@ public final class DigestMonitor {
         return latestDigest;
     }
 
+    /** Returns whether this site is known to have had the digest of lease. */
+    public boolean hasSameDigest(Message.Lease lease) {
+        return Long.valueOf(lease.digest()).equals(digestsBySeqno.get(lease.digestSeqno()));
+    }
+
     /** Handles a lease message of a published entry. Returns whether this site now differs from a majority. */
     public boolean checkLease(DecodedEntry entry, Message.Lease lease) {
         latestSeqno = entry.getSeqno();

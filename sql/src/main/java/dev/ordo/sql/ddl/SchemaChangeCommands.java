@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * some older rows, and FINISH publishes the result. CANCEL removes every trace.
  */
 final class SchemaChangeCommands {
+    static final String IN_PROGRESS_PREFIX = "schema change ";
     /** A table of up to this many rows is indexed or checked in a single transaction. */
     private static final int MAX_TRANSACTIONAL_ROW_COUNT = 1000;
 
@@ -250,7 +251,8 @@ final class SchemaChangeCommands {
             if (!change.isLoad() && !isExpired(change)) {
                 throw new SqlException(
                                 SqlState.OBJECT_IN_USE,
-                                "schema change %d is in progress on table \"%s\"".formatted(change.oid(), table.name()))
+                                IN_PROGRESS_PREFIX
+                                        + "%d is in progress on table \"%s\"".formatted(change.oid(), table.name()))
                         .withHint("Wait for it, or run SCHEMA CHANGE CANCEL " + change.oid() + ".");
             }
             undo(change);

@@ -90,6 +90,13 @@ public final class SchemaChangeDriver {
         }
     }
 
+    /** Returns whether failure only means that another online change of the table must end first. Repeat the statement then. */
+    public boolean isBlockedByOtherChange(SqlException failure) {
+        return (phase == Phase.START || phase == Phase.START_ONLINE)
+                && failure.state() == SqlState.OBJECT_IN_USE
+                && failure.getMessage().startsWith(SchemaChangeCommands.IN_PROGRESS_PREFIX);
+    }
+
     /** Reports that the statement or its commit has failed. */
     public void handleError(SqlException failure) {
         if (isRetryable(failure)

@@ -149,7 +149,7 @@ public final class SqlEngine {
                     ? environment.getWriter(table).findForeignKey(check.foreignKeyOid())
                     : null;
             if (link != null) {
-                link.checkDeferred(check.values(), isCommit, execution);
+                link.checkDeferred(check, isCommit, execution);
             }
         }
         for (byte[] prefix : context.getDeferredConstraints().getKeyChecks()) {

@@ -11,6 +11,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -140,10 +141,33 @@ public final class ForeignKeyLink {
     }
 
     /** Runs a deferred check, unless the constraint is still deferred and isCommit is false. */
-    public void checkDeferred(@Nullable Object[] values, boolean isCommit, Execution execution) {
-        if ((isCommit || !isDeferred(execution)) && isDangling(values, execution)) {
-            throw createMissingParent(values, execution);
+    public void checkDeferred(DeferredConstraints.Check check, boolean isCommit, Execution execution) {
+        if ((isCommit || !isDeferred(execution))
+                && isDangling(check.values(), execution)
+                && !hasOnlyOlderOrphans(check, execution)) {
+            throw createMissingParent(check.values(), execution);
         }
+    }
+
+    /** Returns whether none of the rows that caused check has its values any more. A rewrite of the table makes that unknown. */
+    private boolean hasOnlyOlderOrphans(DeferredConstraints.Check check, Execution execution) {
+        byte[] prefix = childLayout.getPrefix();
+        return check.rowKeys() != null
+                && !execution.usesOldBehavior("a deferred check of a NOT VALID foreign key")
+                && check.rowKeys().stream()
+                        .allMatch(rowKey -> Arrays.mismatch(rowKey, prefix) == prefix.length
+                                && !hasReference(rowKey, check.values(), execution));
+    }
+
+    /** Compares as keys, in which 1.0 and 1.00 are equal. */
+    private boolean hasReference(byte[] childKey, @Nullable Object[] values, Execution execution) {
+        @Nullable Object[] reference = readReference(childKey, execution);
+        return reference != null && Arrays.equals(encodeParentKey(reference), encodeParentKey(values));
+    }
+
+    private @Nullable Object @Nullable [] readReference(byte[] childKey, Execution execution) {
+        byte[] stored = execution.getTransaction().get(childKey);
+        return stored == null ? null : findReference(childLayout.decodeRow(childKey, stored, execution), execution);
     }
 
     /** Returns the key that a child row refers to, or null if it refers to none. */
@@ -161,15 +185,11 @@ public final class ForeignKeyLink {
     }
 
     private void checkReference(byte[] childKey, @Nullable Object[] values, Execution execution) {
-        if (deferCheck(values, execution) || hasParent(values, execution)) {
+        if (deferCheck(values, childKey, execution) || hasParent(values, execution)) {
             return;
         }
         // The statement may have changed the child again. Reading it by key avoids a search in the usual case.
-        byte[] stored = execution.getTransaction().get(childKey);
-        if ((stored != null
-                        && Arrays.deepEquals(
-                                values, findReference(childLayout.decodeRow(childKey, stored, execution), execution)))
-                || hasChild(values, execution)) {
+        if (Arrays.deepEquals(values, readReference(childKey, execution)) || hasChild(values, execution)) {
             throw createMissingParent(values, execution);
         }
     }
@@ -179,7 +199,7 @@ public final class ForeignKeyLink {
         boolean mayKeepChildren =
                 child.triggers().stream().anyMatch(trigger -> trigger.timing() == TriggerTiming.BEFORE);
         boolean isViolated = switch (newValues == null ? key.onDelete() : key.onUpdate()) {
-            case NO_ACTION -> !deferCheck(values, execution) && isDangling(values, execution);
+            case NO_ACTION -> !deferCheck(values, null, execution) && isDangling(values, execution);
             case RESTRICT -> hasChild(values, execution);
             case CASCADE -> {
                 if (newValues == null) {
@@ -227,12 +247,15 @@ public final class ForeignKeyLink {
     }
 
     /** Leaves the check of values to the commit if the constraint is deferred, and returns whether it is. */
-    private boolean deferCheck(@Nullable Object[] values, Execution execution) {
+    private boolean deferCheck(@Nullable Object[] values, byte @Nullable [] childKey, Execution execution) {
         boolean isDeferred = isDeferred(execution);
         if (isDeferred) {
+            List<byte[]> rowKeys = childKey == null || key.isValidated() ? null : new ArrayList<>(List.of(childKey));
             execution
                     .getDeferredConstraints()
-                    .addCheck(new DeferredConstraints.Check(child.oid(), key.oid(), values), encodeParentKey(values));
+                    .addCheck(
+                            new DeferredConstraints.Check(child.oid(), key.oid(), values, rowKeys),
+                            encodeParentKey(values));
         }
         return isDeferred;
     }
