@@ -10,7 +10,6 @@ Cause: a survivor forced its configuration without asking the others.
 
 Fix: `RecoveryConsent` first asks each connected survivor, in the order of their ids, and each consents to one site for a configuration.
 
-Cost: if that site fails, another can recover only after 30 s. A survivor that does not answer within 3 s, or runs an earlier release,
-counts as consenting, so that it cannot block the recovery.
+Cost: if that site fails, another can recover only after 30 s.
 
 Test: `RecoveryConsentTest`.

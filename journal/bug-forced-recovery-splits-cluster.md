@@ -1,19 +1,22 @@
 # A forced recovery beside a live majority splits the cluster
 
-Status: open
+Status: open; fixed wherever any message of the majority arrives
 
 Found by the independent test of suspected faults at 13a8d40.
 
 Symptom: `recover-majority --accept-data-loss` at a site that was only cut off gave two clusters, and both sold one seat.
 
-Cause: The command exists to continue without a majority.
+Cause: the command exists to continue without a majority. It also checked only its own site's links, and only at one instant.
 
-Fix: none is complete. A site receives the same messages, none, from a lost majority and from one behind a partition. The
-majority could stop only if it needed every site, which would end all fault tolerance. When the partition heals, the majority
-stops and keeps its data, and now logs that it may hold lost commits.
+Fix: the command watches for 2 s, and refuses if any peer reports a working majority. That covers one-way links, a view change and a site that has just started.
+When a partition heals, the majority stops, keeps its data, and logs that it may hold lost commits.
 
-Failed attempts: none.
+Why the rest is impossible: take three runs in which no message passes between the survivor and the majority. In the first the majority is destroyed, so the survivor
+must commit after the command. In the second the survivor is destroyed, so the majority must keep committing. In the third both live and the command runs. The survivor
+receives what it does in the first, and the majority what it does in the second, so both commit. Only an arbiter outside the cluster could tell them apart; the operator is that arbiter.
 
-Cost: none.
+Failed attempts: none was built. Demanding that the lost sites' machines refuse connections would exclude the destroyed machines for which the command exists.
 
-Test: `UndetectableFaultTest.keepsOneOrderAfterForcedRecoveryBesideLiveMajority`, which is expected to fail.
+Cost: the command takes 2 s longer.
+
+Test: `ForcedRecoveryTest.refusesOnceWorkingMajorityIsHeard`. `UndetectableFaultTest.keepsOneOrderAfterForcedRecoveryBesideLiveMajority` is expected to fail.

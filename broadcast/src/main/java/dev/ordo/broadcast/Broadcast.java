@@ -164,10 +164,33 @@ public final class Broadcast {
             peer.recordFrame(true);
         }
         if (relayed.destinationSiteId() == site.id) {
-            receiveMessage(getSender(relayed.sourceSiteId()), MessageCodec.decode(relayed.frame()), false);
+            receiveRelayed(peer, relayed);
         } else if (relayed.sourceSiteId() == sourceSiteId) {
             peers.forward(relayed, frame);
         }
+    }
+
+    private void receiveRelayed(Peer relay, Relayed relayed) {
+        Message message = MessageCodec.decode(relayed.frame());
+        // Only the relay vouches for the source, so it needs the same right.
+        if (needsMembership(message) && !SiteSet.contains(log.getRecipientSet(), relay.id)) {
+            return;
+        }
+        if (message instanceof Relayed next
+                && next.sourceSiteId() == relayed.sourceSiteId()
+                && next.destinationSiteId() != site.id) {
+            peers.forward(next, relayed.frame());
+        } else {
+            receiveMessage(getSender(relayed.sourceSiteId()), message, false);
+        }
+    }
+
+    /** A removed site can still connect. It may neither read rows nor steer the cluster. */
+    private static boolean needsMembership(Message message) {
+        return switch (message) {
+            case Submission _, PayloadRequest _, Handover _, ConfigurationRequest _, RejoinRequest _, Relayed _ -> true;
+            default -> false;
+        };
     }
 
     /**
@@ -294,6 +317,7 @@ public final class Broadcast {
                 election.getView(),
                 election.hasWorkingSequencer() ? election.getSequencerId() : 0,
                 log.isMajority(peers.selectWithSelf(peer -> peer.isConnected)),
+                peers.hearsWorkingMajority(),
                 disk.isStalled(),
                 log.getConfiguration(),
                 log.getLastSeqno(),
@@ -337,10 +361,11 @@ public final class Broadcast {
     }
 
     private void handleMessage(Peer peer, Message message, boolean isDirect) {
+        if (!SiteSet.contains(log.getRecipientSet(), peer.id) && needsMembership(message)) {
+            return;
+        }
         switch (message) {
-            // A removed site can still connect. It may neither read rows nor steer the cluster.
-            case Submission _, PayloadRequest _, Handover _, ConfigurationRequest _
-            when !SiteSet.contains(log.getRecipientSet(), peer.id) -> {}
+            case PayloadRequest request when !SiteSet.contains(log.getRecipientSet(), request.requesterSiteId()) -> {}
             case Submission submission -> pool.add(submission.payload(), peer.id);
             case Order order -> {
                 if (election.observeSequencer(peer, order.view())) {

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param sequencerSiteId the working sequencer, or 0 if this site knows none
  * @param hasMajority whether this site exchanges messages with a majority of the voters, itself included
+ * @param hearsWorkingMajority whether a peer, which may not hear this site, reports a sequencer with a majority
  * @param configuration the latest configuration in the log
  * @param clusterStableSeqno the highest seqno that this site or a connected peer knows to be stable
  * @param pendingBytes the size of this site's submissions that are not yet stable
@@ -18,6 +19,7 @@ public record BroadcastStatus(
         long view,
         int sequencerSiteId,
         boolean hasMajority,
+        boolean hearsWorkingMajority,
         boolean isDiskStalled,
         Configuration configuration,
         long lastSeqno,
@@ -49,6 +51,7 @@ public record BroadcastStatus(
      * @param roundTripNanos the recent minimum on the direct link, or 0 if unknown
      * @param firstSeqno the first entry that its log retains
      * @param hasLaterLog whether its log ends after this site's, by view and then by seqno
+     * @param runsEarlierRelease whether its heartbeats are those of release 0.2.0 or earlier
      */
     public record PeerStatus(
             int siteId,
@@ -60,7 +63,8 @@ public record BroadcastStatus(
             long firstSeqno,
             long lastSeqno,
             long appliedSeqno,
-            boolean hasLaterLog) {}
+            boolean hasLaterLog,
+            boolean runsEarlierRelease) {}
 
     /** Totals since the process started. */
     public record Counters(

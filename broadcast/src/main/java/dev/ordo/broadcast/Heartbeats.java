@@ -101,7 +101,8 @@ final class Heartbeats {
             stableSeqno = log.getStableSeqno();
             progressNanos = site.getNowNanos();
         }
-        wasConfigured |= log.hasBase() && SiteSet.contains(log.getRecipientSet(), site.id);
+        wasConfigured |= log.hasBase()
+                && (SiteSet.contains(log.getRecipientSet(), site.id) || rejoining.wasAdmittedInEarlierRun());
         Standing standing = new Standing(
                 election.getView(),
                 election.getRole(),

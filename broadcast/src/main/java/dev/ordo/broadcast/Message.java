@@ -142,6 +142,6 @@ sealed interface Message {
 
     record ConfigurationRequest(Configuration configuration) implements Message {}
 
-    /** A frame that travels through one intermediate site. */
+    /** A frame that travels through one intermediate site. If it is a {@code Relayed} itself, the destination passes it on. */
     record Relayed(int sourceSiteId, int destinationSiteId, Channel channel, byte[] frame) implements Message {}
 }

@@ -2,6 +2,7 @@ package dev.ordo.broadcast;
 
 import dev.ordo.broadcast.Message.Echo;
 import dev.ordo.broadcast.Message.Heartbeat;
+import java.util.List;
 
 /** What this site knows of another site and of the link to it. Times are in protocol time. */
 final class Peer {
@@ -45,8 +46,11 @@ final class Peer {
     /** Whether a frame was sent to it since the last {@link Outbox#flush}. */
     boolean hasUnflushedFrames;
 
-    /** The site that forwards frames to it, or 0. */
+    /** The first site that forwards frames to it, or 0. */
     int relaySiteId;
+
+    /** The sites that forward them after {@link #relaySiteId}. */
+    List<Integer> furtherRelayIds = List.of();
     /** Whether frames pass both ways, by any route. */
     boolean isConnected;
 
@@ -66,6 +70,7 @@ final class Peer {
     private long meanSilenceNanos;
     private long disconnectedNanos;
     private long incarnation;
+    private boolean runsEarlierRelease;
     private long reportSentNanos;
     private long echoReceivedElapsedNanos;
     /** When this site sent the latest heartbeat that the peer has echoed. */
@@ -106,6 +111,7 @@ final class Peer {
     boolean isResponsive() {
         return site.getNanosSince(echoedNanos)
                 < Math.min(estimateRoundTripNanos(), site.failureTimeoutNanos / 2)
+                        + furtherRelayIds.size() * site.failureTimeoutNanos / 2
                         + site.settings.getHeartbeatIntervalNanos()
                         + site.failureTimeoutNanos;
     }
@@ -155,6 +161,7 @@ final class Peer {
         report = heartbeat.report();
         ordering = heartbeat.ordering();
         Message.Extension extension = heartbeat.extension();
+        runsEarlierRelease = extension == null;
         failureTimeoutNanos =
                 extension == null ? BroadcastSettings.DEFAULT.failureTimeoutNanos() : extension.failureTimeoutNanos();
         reportNanos = site.getNowNanos();
@@ -187,7 +194,8 @@ final class Peer {
                 report.firstSeqno(),
                 lastPosition.seqno(),
                 report.appliedSeqno(),
-                lastPosition.isAfter(localLastPosition));
+                lastPosition.isAfter(localLastPosition),
+                runsEarlierRelease);
     }
 
     Echo createEcho() {

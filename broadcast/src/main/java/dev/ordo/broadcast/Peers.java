@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The other sites, and the routes to them. When a direct link fails in either direction, frames take one intermediate
- * site. One is enough: the sequencer has direct links to a majority, so it shares a neighbor with every site that has.
+ * site, or several if no single one has both links.
  */
 final class Peers {
     /** A link that fails twice within this many failure timeouts is avoided for as long. */
@@ -57,6 +57,11 @@ final class Peers {
     /** Returns the {@link SiteSet} of this site and the peers that satisfy the condition. */
     long selectWithSelf(Predicate<Peer> condition) {
         return select(condition) | SiteSet.of(site.id);
+    }
+
+    /** Returns whether a live peer reports a sequencer with a majority. Frames need not reach that peer. */
+    boolean hearsWorkingMajority() {
+        return select(peer -> peer.isAlive() && peer.getStanding().seesProgress()) != SiteSet.EMPTY;
     }
 
     long getHeardSites() {
@@ -112,12 +117,24 @@ final class Peers {
             // Heartbeats confirm only their own channel. The others may still be dialing after a partition.
             boolean isDialing = peer.relaySiteId != 0 && !network.isConnected(peer.id);
             int relaySiteId = isLinkReliable(peer) && !isDialing ? 0 : findRelay(peer);
+            List<Integer> furtherRelayIds = List.of();
+            if (relaySiteId == 0 && !isDirectRouteConfirmed(peer)) {
+                List<Integer> relayIds = RouteSearch.findRelayIds(
+                        this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites);
+                if (relayIds.size() > 1) {
+                    relaySiteId = relayIds.getFirst();
+                    furtherRelayIds = relayIds.subList(1, relayIds.size());
+                }
+            }
             boolean isConnected = peer.isAlive() && (peer.report.hears(site.id) || relaySiteId != 0);
-            if (relaySiteId != peer.relaySiteId || (isConnected && !peer.isConnected)) {
+            if (relaySiteId != peer.relaySiteId
+                    || !furtherRelayIds.equals(peer.furtherRelayIds)
+                    || (isConnected && !peer.isConnected)) {
                 peer.routeChangedNanos = site.getNowNanos();
                 hasChanged = true;
             }
             peer.relaySiteId = relaySiteId;
+            peer.furtherRelayIds = furtherRelayIds;
             peer.isConnected = isConnected;
         }
         return hasChanged;
@@ -150,7 +167,7 @@ final class Peers {
             // The relay is a guess, which one-way links can defeat. Try the other neighbors in turn.
             Peer neighbor = peers.get(site.random.nextInt(peers.size()));
             if (canRelay(neighbor) && neighbor.id != peer.relaySiteId) {
-                sendThrough(neighbor.id, peer, Channel.CONTROL, frame);
+                sendThrough(neighbor.id, List.of(), peer, Channel.CONTROL, frame);
             }
         }
     }
@@ -171,12 +188,15 @@ final class Peers {
         if (peer.relaySiteId == 0) {
             network.send(peer.id, channel, frame);
         } else {
-            sendThrough(peer.relaySiteId, peer, channel, frame);
+            sendThrough(peer.relaySiteId, peer.furtherRelayIds, peer, channel, frame);
         }
     }
 
-    private void sendThrough(int relaySiteId, Peer peer, Channel channel, byte[] frame) {
+    private void sendThrough(int relaySiteId, List<Integer> furtherRelayIds, Peer peer, Channel channel, byte[] frame) {
         Relayed relayed = new Relayed(site.id, peer.id, channel, frame);
+        for (int index = furtherRelayIds.size() - 1; index >= 0; index--) {
+            relayed = new Relayed(site.id, furtherRelayIds.get(index), channel, encode(relayed));
+        }
         network.send(relaySiteId, channel, encode(relayed));
     }
 

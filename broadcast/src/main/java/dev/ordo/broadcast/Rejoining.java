@@ -50,6 +50,11 @@ final class Rejoining {
         this.dispensableNanos = site.getNowNanos();
     }
 
+    /** Returns whether the recovered log admits a run on this disk, and not one of an earlier site with the same id. */
+    boolean wasAdmittedInEarlierRun() {
+        return pastIncarnations != null && pastIncarnations.contains(recoveredIncarnation);
+    }
+
     boolean hasRejoined() {
         return election.isVoting() && isIncarnationStable();
     }
@@ -157,9 +162,7 @@ final class Rejoining {
                             && peer.getStanding().seesProgress())
                     == SiteSet.EMPTY;
         }
-        boolean seesProgress =
-                peers.select(peer -> peer.isAlive() && peer.getStanding().seesProgress()) != SiteSet.EMPTY;
-        if (seesProgress || !log.isMajority(peers.selectWithSelf(peer -> peer.isConnected))) {
+        if (peers.hearsWorkingMajority() || !log.isMajority(peers.selectWithSelf(peer -> peer.isConnected))) {
             dispensableNanos = site.getNowNanos();
             return false;
         }

@@ -178,6 +178,32 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         assertThat(takeMessages(Message.Submission.class)).hasSize(1);
     }
 
+    @Test
+    void ignoresRequestThatNonMemberRelays() {
+        Payload payload = new Payload(3, 1, 1, true, new byte[1]);
+        receive(3, new Message.Submission(payload));
+        var request =
+                new Message.PayloadRequest(2, List.of(new Message.MissingPayload(2, Message.PayloadId.of(payload))));
+        var relayed = new Message.Relayed(2, 1, Channel.CONTROL, MessageCodec.encode(request, new WireWriter(64)));
+        receive(6, relayed);
+        assertThat(takeMessages(Message.Submission.class)).isEmpty();
+        receive(4, relayed);
+        assertThat(takeMessages(Message.Submission.class)).hasSize(1);
+    }
+
+    @Test
+    void sendsNoPayloadToRemovedRequester() {
+        Payload payload = new Payload(3, 1, 1, true, new byte[1]);
+        receive(3, createOrder(2, 2, createView(1, 3)));
+        receive(3, createOrder(2, 3, CONFIGURATION.removeSite(2)));
+        receive(3, new Order(2, 4, 3, List.of(new InlineBody(new Rejoin(4, 1)))));
+        receive(3, new Message.Submission(payload));
+        receive(
+                4,
+                new Message.PayloadRequest(2, List.of(new Message.MissingPayload(0, Message.PayloadId.of(payload)))));
+        assertThat(takeMessages(Message.Submission.class)).isEmpty();
+    }
+
     private Message.Heartbeat createHeartbeat(Message.Echo echo, LogPosition seenAck) {
         return new Message.Heartbeat(1, nowNanos, SiteReport.UNKNOWN, echo, seenAck, 0, 0, Ordering.SEQUENCER);
     }

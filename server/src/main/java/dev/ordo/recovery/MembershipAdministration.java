@@ -23,6 +23,9 @@ final class MembershipAdministration {
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    /** Exceeds a view change, and the time in which a started site connects to its peers. */
+    private static final Duration MIN_OUTAGE_DURATION = Duration.ofSeconds(2);
+
     private final RecoveryHost host;
     private final BulkTransport transport;
     private final RecoveryConsent consent;
@@ -94,12 +97,7 @@ final class MembershipAdministration {
      * @param acceptsDataLoss false only describes what would happen
      */
     synchronized String recoverMajority(boolean acceptsDataLoss) throws InterruptedException {
-        BroadcastStatus status = host.getBroadcastStatus();
-        if (status.hasMajority() && status.sequencerSiteId() != 0) {
-            throw createWrongState(
-                    "site %d has a working majority, so nothing needs recovery; remove lost sites instead"
-                            .formatted(status.siteId()));
-        }
+        BroadcastStatus status = confirmLostMajority(acceptsDataLoss ? MIN_OUTAGE_DURATION : Duration.ZERO);
         if (status.participation() == Participation.STATE_TRANSFER || status.participation() == Participation.REMOVED) {
             throw createWrongState(
                     "site %d is removed or has no complete state; connect to another site".formatted(status.siteId()));
@@ -128,14 +126,45 @@ final class MembershipAdministration {
         if (!acceptsDataLoss) {
             return "Nothing was changed. A recovery has this effect: " + consequences;
         }
+        Set<Integer> consentingIds = new TreeSet<>(survivorIds);
+        status.peers().stream()
+                .filter(PeerStatus::runsEarlierRelease)
+                .map(PeerStatus::siteId)
+                .forEach(consentingIds::remove);
         String refusal = consent.collectConsents(
-                transport, status.siteId(), survivorIds, status.configuration().version());
+                transport,
+                status.siteId(),
+                consentingIds,
+                status.configuration().version());
         if (refusal != null) {
             throw createWrongState(refusal);
         }
+        confirmLostMajority(Duration.ZERO);
         host.forceConfiguration(survivorIds);
         awaitVersion(status.configuration().version() + 1);
         return "Recovered. " + consequences;
+    }
+
+    /** Throws if any sign of a working majority appears within {@code duration}. Returns the status at its end. */
+    private BroadcastStatus confirmLostMajority(Duration duration) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
+        while (true) {
+            BroadcastStatus status = host.getBroadcastStatus();
+            if (status.hasMajority() && status.sequencerSiteId() != 0) {
+                throw createWrongState(
+                        "site %d has a working majority, so nothing needs recovery; remove lost sites instead"
+                                .formatted(status.siteId()));
+            }
+            if (status.hearsWorkingMajority()) {
+                throw createWrongState(
+                        "site %d hears of a working majority, so a recovery would split the cluster; repair its links instead"
+                                .formatted(status.siteId()));
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return status;
+            }
+            TimeUnit.NANOSECONDS.sleep(POLL_INTERVAL.toNanos());
+        }
     }
 
     private void putSite(Configuration current, int siteId, String descriptor) throws InterruptedException {

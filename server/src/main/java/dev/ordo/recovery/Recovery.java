@@ -262,6 +262,10 @@ public final class Recovery implements AutoCloseable {
                     && status.configuration().findSite(joinerId).isEmpty()) {
                 return "site %d is not in its configuration".formatted(joinerId);
             }
+            // Its rows are outdated, or of a history that a forced recovery has discarded.
+            if (status.participation() == BroadcastStatus.Participation.REMOVED) {
+                return "it is removed from the cluster";
+            }
             if (repair.isStoreSuspect() || status.participation() == BroadcastStatus.Participation.STATE_TRANSFER) {
                 return "its own state is being replaced";
             }

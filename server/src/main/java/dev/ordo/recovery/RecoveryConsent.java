@@ -6,15 +6,13 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Lets only one of the connected survivors force a configuration. It asks each of them in the order of their ids, so of
  * two that start at once exactly one succeeds. Thread-safe.
  */
 final class RecoveryConsent {
-    private static final Logger LOG = LoggerFactory.getLogger(RecoveryConsent.class);
+
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
     /** After this long, the site that got a consent has either forced its configuration or failed. */
@@ -38,7 +36,7 @@ final class RecoveryConsent {
         return null;
     }
 
-    /** Returns the first refusal of the sites survivorIds, or null. One that cannot answer, such as an older release, consents. */
+    /** Returns the first refusal of the sites survivorIds, or null. One that does not answer may be recovering too, so that is a refusal. */
     @Nullable
     String collectConsents(BulkTransport transport, int localSiteId, Set<Integer> survivorIds, long version) {
         for (int siteId : new TreeSet<>(survivorIds)) {
@@ -59,7 +57,9 @@ final class RecoveryConsent {
         } catch (TransferChannel.RefusedException e) {
             return e.getMessage();
         } catch (IOException e) {
-            LOG.warn("Site {} has not answered whether it is recovering the majority too: {}", siteId, e.toString());
+            return ("site %d has not answered whether it is recovering the majority too (%s); repeat the command, use a site"
+                            + " with direct links to all survivors, or stop site %d")
+                    .formatted(siteId, e.getMessage(), siteId);
         }
         return null;
     }

@@ -349,6 +349,22 @@ class AdministrationTest {
     }
 
     @Test
+    void aRemovedSiteServesNoCheckpointAfterItsRestart() throws Exception {
+        startSites(2);
+        execute(sites.getConfiguration(1), "SELECT ordo_remove_site(2)");
+        sites.waitForState(2, SiteState.REMOVED);
+        await().atMost(TestSites.TIMEOUT)
+                .until(
+                        () -> sites.getServer(2).getStatus(),
+                        status -> status.sites().size() == 1 && status.appliedSeqno() == status.durableSeqno());
+        sites.stopSite(2);
+        sites.stopSite(1);
+        sites.startSite(2);
+        sites.waitForState(2, SiteState.REMOVED);
+        assertThatThrownBy(() -> requestCheckpoint(1, 2)).hasMessageContaining("it is removed from the cluster");
+    }
+
+    @Test
     void aSiteWithoutRowsDoesNotReportAWrongPassword() throws Exception {
         sites = new TestSites(directory, 3, Map.of());
         StoreDirectories.deleteRecursively(sites.getConfiguration(3).getDataDirectory());

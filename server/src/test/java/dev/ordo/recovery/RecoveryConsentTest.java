@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,13 @@ class RecoveryConsentTest {
         assertThat(collectConsents(secondId, 1)).contains("site " + firstId + " is recovering the majority");
         assertThat(collectConsents(firstId, 1)).isNull();
         assertThat(collectConsents(secondId, 2)).isNull();
+    }
+
+    @Test
+    void silentSurvivorDoesNotConsent() {
+        network.getTransport(5).setBulkHandler(_ -> {});
+        consentsBySiteId.put(4, new RecoveryConsent());
+        assertThat(collectConsents(4, 1)).contains("site 5 has not answered");
     }
 
     private String collectConsents(int siteId, long configurationVersion) {

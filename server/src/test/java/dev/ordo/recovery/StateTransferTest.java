@@ -324,13 +324,15 @@ class StateTransferTest {
         @Override
         public BroadcastStatus getBroadcastStatus() {
             List<PeerStatus> peers = DONOR_IDS.stream()
-                    .map(id -> new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, 1, 2, 2, false))
+                    .map(id ->
+                            new PeerStatus(id, true, 0, id * 1000L, Participation.ACTIVE, false, 1, 2, 2, false, false))
                     .toList();
             return new BroadcastStatus(
                     siteId,
                     Participation.STATE_TRANSFER,
                     1,
                     1,
+                    true,
                     true,
                     false,
                     CONFIGURATION,

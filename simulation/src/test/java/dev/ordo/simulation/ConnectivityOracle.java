@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * Decides from the injected faults, and not from the sites' status, when a site counts as connected.
  *
  * <p>A site is connected if it works, and some running site has links to it and to a majority of connected sites. After
- * an outage it counts again from its first commit. Frames pass at most one relay, so a site must also share a neighbor
+ * an outage it counts again from its first commit. Longer routes take time to form, so a site must also share a neighbor
  * with each site that has links to a majority, since any of them may be the sequencer.
  */
 final class ConnectivityOracle {

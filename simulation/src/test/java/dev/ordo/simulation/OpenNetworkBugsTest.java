@@ -4,7 +4,6 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,20 +84,5 @@ class OpenNetworkBugsTest {
         assertStillFails(
                 "maxWaitNanos",
                 () -> assertThat(maxWaitNanos).as("maxWaitNanos").isLessThan(3 * SECOND));
-    }
-
-    @Test
-    void commitsThreeLinksFromTheSequencer() {
-        application.startLoad(10, 100);
-        int sequencerId = cluster.findSequencerId();
-        List<Integer> chain = Stream.of(4, 0, 1, 2, 3)
-                .map(offset -> (sequencerId - 1 + offset) % SITE_COUNT + 1)
-                .toList();
-        chain.forEach(cluster.network::isolate);
-        for (int index = 1; index < SITE_COUNT; index++) {
-            cluster.network.restore(chain.get(index - 1), chain.get(index));
-        }
-        loop.runFor(8 * SECOND);
-        assertStillFails("25006", this::assertOnlyOverloadErrors);
     }
 }

@@ -248,6 +248,39 @@ class PartitionScenarioTest {
                 .isLessThan(P4_BOUND_MILLIS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 1, 3000", "5, 2, 3000", "7, 3, 3000", "7, 4, 3000", "9, 5, 7000"})
+    void commitsAtEverySiteOfChain(int siteCount, long seed, long maxDiscoveryMillis) {
+        Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(siteCount));
+        int[] siteIds = scenario.getRunningSiteIds();
+        List<Integer> chain = new ArrayList<>(Ints.asList(siteIds));
+        Collections.shuffle(chain, scenario.loop.random);
+        Runnable fault = () -> {
+            chain.forEach(scenario.network::isolate);
+            for (int index = 1; index < siteCount; index++) {
+                scenario.network.restore(chain.get(index - 1), chain.get(index));
+            }
+        };
+        assertThat(scenario.measureWorstLatencyMillis(fault, 8 * SECOND, siteIds))
+                .isLessThan(maxDiscoveryMillis);
+        assertThat(scenario.measureWorstLatencyMillis(() -> {}, 4 * SECOND, siteIds))
+                .isLessThan(1000);
+        assertThat(scenario.measureWorstLatencyMillis(scenario.network::restoreAll, 3 * SECOND, siteIds))
+                .isLessThan(P4_BOUND_MILLIS);
+    }
+
+    @Test
+    void hearsOfWorkingMajorityOverOneWayLink() {
+        Scenario scenario = Scenario.start(3);
+        scenario.network.cut(1, 3);
+        scenario.network.cutOneWay(3, 2);
+        scenario.loop.runFor(3 * SECOND);
+        assertThat(scenario.getStatus(3)).matches(status -> !status.hasMajority() && status.hearsWorkingMajority());
+        scenario.cluster.crash(1, 0);
+        scenario.loop.runFor(SECOND);
+        assertThat(scenario.getStatus(3).hearsWorkingMajority()).isFalse();
+    }
+
     private static void connectOnlyThrough(Scenario scenario, int hubId) {
         for (int firstId : scenario.getSiteIdsExcept(hubId)) {
             for (int secondId : scenario.getSiteIdsExcept(hubId)) {
