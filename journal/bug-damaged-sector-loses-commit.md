@@ -16,7 +16,6 @@ is recognized, and such a site waits 60 s for absent voters. A torn header is ha
 trimmed logs. What remains: media damage to the last synced records, with a power loss and the other holders absent for over
 60 s. Telling that from a torn write takes a second sync for each commit, and a wait without a limit would let a plain power
 loss stop a majority.
-A second power loss while a start rewrites those records, as it must after a failed sync, can act like such damage.
 
 Failed attempts: The comparison with a checkpoint first found nothing, because the site's own readmission had reset its
 counter. It now asks for that only once the sequencer's log reaches its own.

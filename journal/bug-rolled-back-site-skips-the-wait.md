@@ -14,6 +14,6 @@ together.
 
 Failed attempts: none.
 
-Cost: A restart of a site that the majority needs, while a voter is down, stops commits for 10 s more.
+Cost: A restart of a machine that the majority needs, while a voter is down, stops commits for 10 s more.
 
 Test: `AbsentVoterScenarioTest.waitsBesidePeerThatWasCutOffForLong`.

@@ -57,6 +57,9 @@ final class AbsentVoterWait {
     }
 
     boolean isWaiting() {
+        if (runRecord == RunRecord.COMPLETE) {
+            return false;
+        }
         long reportedSet =
                 peers.selectWithSelf(peer -> peer.isConnected && !peer.lastPosition.isAfter(log.getLastPosition()));
         boolean isFounding = log.getLastView() == 0;

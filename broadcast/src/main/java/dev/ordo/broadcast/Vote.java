@@ -21,6 +21,11 @@ public record Vote(long view, int candidateSiteId, boolean isSuspect) {
         return new Vote(view, candidateSiteId, true);
     }
 
+    /** Returns whether a site that has stored {@code other} cannot store this vote afterwards. */
+    public boolean precedes(Vote other) {
+        return view < other.view || (view == other.view && candidateSiteId == 0 && other.candidateSiteId != 0);
+    }
+
     /** Returns the versioned encoding. */
     public byte[] encode() {
         return new WireWriter(16)

@@ -94,6 +94,8 @@ public final class SegmentedLog implements Closeable {
     private void recoverSegment(Segment segment, long endSeqno, long firstSeqno, Consumer<byte[]> consumer)
             throws IOException {
         nextSeqno = segment.firstSeqno;
+        TailRewrite tailRewrite = new TailRewrite(segment);
+        tailRewrite.resumeRewrite();
         try (SegmentReader reader = new SegmentReader(segment, nextSeqno);
                 FileChannel channel = FileChannel.open(segment.file, StandardOpenOption.WRITE)) {
             channel.force(false);
@@ -123,7 +125,7 @@ public final class SegmentedLog implements Closeable {
                     if (isHeaderTorn) {
                         StateFile.writeFully(channel, segment.encodeEndMarkFlag(), Segment.SYNC_MARK_BYTES);
                     }
-                    channel.force(false);
+                    tailRewrite.rewriteRecords();
                     // The recovered tail will be reported as durable, so damage to it must be detected from now on.
                     StateFile.writeFully(channel, segment.encodeSyncMark(nextSeqno), 0);
                     return;
@@ -132,10 +134,7 @@ public final class SegmentedLog implements Closeable {
                     consumer.accept(record);
                 }
                 if (nextSeqno >= durableEndSeqno) {
-                    // After a failed fsync, Linux keeps the pages in its cache but marks them clean. The record may
-                    // thus
-                    // be readable and not on the disk, and a later fsync writes it only if it is dirty again.
-                    StateFile.writeFully(channel, segment.encodeRecord(nextSeqno, record), offset);
+                    tailRewrite.addRecord(nextSeqno, record, offset);
                 }
                 nextSeqno++;
             }

@@ -53,6 +53,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final SegmentedLog log;
     private final Path voteFile;
     private final LogWatermark watermark;
+    private final VolatileWatermark volatileWatermark;
     private final DroppedEntries droppedEntries;
     private final long retentionBytes;
     private final DiskSpaceMonitor diskSpace;
@@ -87,6 +88,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             SegmentedLog log,
             Path voteFile,
             LogWatermark watermark,
+            VolatileWatermark volatileWatermark,
             DroppedEntries droppedEntries,
             long retentionBytes,
             DiskSpaceMonitor diskSpace,
@@ -98,6 +100,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.log = log;
         this.voteFile = voteFile;
         this.watermark = watermark;
+        this.volatileWatermark = volatileWatermark;
         this.droppedEntries = droppedEntries;
         this.retentionBytes = retentionBytes;
         this.diskSpace = diskSpace;
@@ -219,6 +222,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
                 case Append _ -> appendConsecutiveEntries(writes);
                 case ReplaceVote(long id, Vote vote) -> {
                     StateFile.write(voteFile, vote.encode());
+                    volatileWatermark.recordVote(vote);
                     if (vote.isSuspect()) {
                         LOGGER.warn(
                                 "This site's disk is suspect, so it does not vote in view={} before a majority has readmitted it",
@@ -268,6 +272,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             log.appendPadded(lastEntry.seqno(), lastEntry.encode());
             log.sync();
             watermark.recordDurable(lastEntry);
+            volatileWatermark.recordPosition(LogWatermark.Position.of(lastEntry));
         }
         return lastId;
     }

@@ -42,9 +42,7 @@ record LogRecovery(Vote vote, RecoveredLog recoveredLog) {
         RecoveredLog recoveredLog = readEntries(log, appliedState, seedConfiguration, marks, suspicions);
         Position lastPosition = new Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno());
         for (Mark mark : marks) {
-            // Once the site has seen a later view, its log may rightly have been truncated.
-            if (mark.isCopy()
-                    || (vote.view() <= mark.durable().view() && mark.durable().isAfter(lastPosition))) {
+            if (mark.isCopy() || mark.durable().isMissingFrom(vote, lastPosition)) {
                 suspicions.add("the log is restored or cut short: it ends at seqno=%d, and has held seqno=%d"
                         .formatted(lastPosition.seqno(), mark.durable().seqno()));
             }

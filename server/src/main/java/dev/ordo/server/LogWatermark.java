@@ -2,6 +2,7 @@ package dev.ordo.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.Vote;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.log.StateFile;
 import java.io.IOException;
@@ -35,6 +36,11 @@ final class LogWatermark implements AutoCloseable {
 
         static Position of(Entry entry) {
             return new Position(entry.view(), entry.seqno());
+        }
+
+        /** Returns whether a disk has lost this durable position. After a later view, its log may rightly have been truncated. */
+        boolean isMissingFrom(Vote vote, Position lastPosition) {
+            return vote.view() <= view && isAfter(lastPosition);
         }
 
         boolean isAfter(Position other) {

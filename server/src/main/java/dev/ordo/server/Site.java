@@ -10,6 +10,8 @@ import dev.ordo.broadcast.BroadcastStatus;
 import dev.ordo.broadcast.Configuration;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.OrderState;
+import dev.ordo.broadcast.RecoveredLog;
+import dev.ordo.broadcast.RunRecord;
 import dev.ordo.coordinator.Timeouts;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.SegmentedLog;
@@ -28,6 +30,7 @@ import dev.ordo.server.status.SiteMeasurements;
 import dev.ordo.server.status.SiteMetrics;
 import dev.ordo.server.status.SiteStatus;
 import dev.ordo.session.ClientSessionFactory;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
@@ -38,6 +41,7 @@ import dev.ordo.transaction.EngineStatistics;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -106,11 +110,17 @@ final class Site implements Node, SiteMonitor.Source {
             VoterCountFile.recordMembership(
                     configuration, logRecovery.recoveredLog().getStableConfiguration());
         }
-        LastRunFile lastRun = new LastRunFile(
-                configuration,
-                IncarnationFile.readIncarnations(directory.getIncarnationFile()),
-                logRecovery.recoveredLog());
-        logRecovery.recoveredLog().setRunRecord(lastRun.getRunRecord());
+        RecoveredLog recoveredLog = logRecovery.recoveredLog();
+        List<Long> pastIncarnations = IncarnationFile.readIncarnations(directory.getIncarnationFile());
+        LastRunFile lastRun = new LastRunFile(configuration, pastIncarnations, recoveredLog);
+        VolatileWatermark volatileWatermark = closer.register(new VolatileWatermark(
+                VolatileWatermark.resolveFile(configuration),
+                logRecovery.vote(),
+                new LogWatermark.Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno())));
+        RunRecord runRecord = lastRun.getRunRecord().provesRollback()
+                ? RunRecord.UNAVAILABLE
+                : volatileWatermark.compareDisk(pastIncarnations, Files.getOwner(directory.getVoteFile()));
+        recoveredLog.setRunRecord(runRecord == RunRecord.UNAVAILABLE ? lastRun.getRunRecord() : runRecord);
 
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(cleanStop::recordStop);
@@ -125,6 +135,7 @@ final class Site implements Node, SiteMonitor.Source {
                 log,
                 directory.getVoteFile(),
                 watermark,
+                volatileWatermark,
                 new DroppedEntries(directory.getPath(), configuration.getClusterId(), log, logRecovery.recoveredLog()),
                 retentionBytes,
                 diskSpace,
@@ -200,6 +211,10 @@ final class Site implements Node, SiteMonitor.Source {
                     cleanStop.handleClusterVersion(engine.getClusterVersion());
                     if (protocolThread.getStatus().participation() == BroadcastStatus.Participation.ACTIVE) {
                         lastRun.discardEvidence();
+                        // Below that version, a release can run next that would leave the file outdated.
+                        if (engine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                            volatileWatermark.startRecording();
+                        }
                     }
                     for (Entry entry : entries) {
                         if (entry.body() instanceof Configuration membership) {
@@ -228,6 +243,7 @@ final class Site implements Node, SiteMonitor.Source {
                 new SplittableRandom(new SecureRandom().nextLong()));
         IncarnationFile.addIncarnation(directory.getIncarnationFile(), broadcast.getIncarnation());
         lastRun.recordStart(broadcast.getIncarnation());
+        volatileWatermark.recordStart(broadcast.getIncarnation());
         if (logRecovery.vote().isSuspect()) {
             lastRun.discardEvidence();
         }

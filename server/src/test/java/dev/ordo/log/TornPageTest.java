@@ -1,6 +1,7 @@
 package dev.ordo.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,6 +75,21 @@ class TornPageTest {
             log.recoverRecords(1, _ -> {});
             assertThat(log.getDamage()).isPresent();
         }
+    }
+
+    @Test
+    void keepsSyncedRecordsWhenTheirRewriteIsTorn() throws IOException {
+        Path file = directory.resolve("segment-1");
+        System.arraycopy(contentAfterSecondSync, 0, contentAfterThirdSync, 0, Segment.SYNC_MARK_BYTES);
+        Files.write(file, contentAfterThirdSync);
+        try (SegmentedLog log = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            // Without the file, this start ends where it would write the third record again.
+            assertThatThrownBy(() -> log.recoverRecords(
+                            3, _ -> assertThat(file.toFile().delete()).isTrue()))
+                    .isInstanceOf(IOException.class);
+        }
+        Arrays.fill(contentAfterThirdSync, 3 * Segment.PAGE_BYTES, 4 * Segment.PAGE_BYTES, (byte) -1);
+        assertRecovery(contentAfterThirdSync, List.of(1, 2, 3), false);
     }
 
     @Test
