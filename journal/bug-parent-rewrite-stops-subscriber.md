@@ -1,6 +1,6 @@
 # A rewrite of a referenced table stopped a subscriber
 
-Status: fixed, unless the same transaction changes the set of primary keys
+Status: fixed
 
 Found by: the independent test of the change stream at 13a8d40.
 
@@ -9,6 +9,10 @@ Symptom: "cannot truncate a table referenced in a foreign key constraint" at eac
 Cause: the rewrite was sent as a TRUNCATE of that table alone.
 
 Fix: from cluster version 4, it is [sent as updates](bug-rewrite-duplicates-subscriber-rows.md) if the truncation would lack a referencing
-table. That needs unchanged primary keys, so a transaction that also inserts or deletes rows of the table is still sent as a TRUNCATE.
+table. `RewriteDifference` adds the rows that the same transaction deletes and inserts. If the rewrite itself changes the primary keys, no
+message can name a subscriber's old rows, so `ReferencingTables` has the referencing tables truncated and sent again.
 
-Test: `ChangeSenderTest.rewriteOfAReferencedTableIsSentAsUpdates`.
+Cost: beside a slot, a rewrite of the primary keys writes all rows that refer to it, so it can get 54000 or 40001.
+
+Test: `ChangeSenderTest.rewriteOfAReferencedTableIsSentAsUpdates`, `rewriteOfAReferencedTableBesideAnInsertionIsSentWithoutATruncation`,
+`rewriteOfAnEmptyReferencedTableIsSentWithoutATruncation` and `rewriteWithOtherPrimaryKeysSendsTheReferencingTablesAgain`.

@@ -1,7 +1,6 @@
 # A rewrite that was sent as updates still truncated empty tables
 
-Status: fixed, but open for a conversion that shifts a unique column. Its test,
-`ChangeSenderTest.rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`, is expected to fail.
+Status: fixed
 
 Found by: the independent test of the fixes at bf1c2c9.
 
@@ -9,8 +8,11 @@ Symptom: a subscriber refused to truncate an empty child of the rewritten table,
 
 Cause: the sender removed only the rewritten table from the truncation.
 
-Fix: it keeps an empty table only if that refers to one that is truncated.
+Fix: it keeps an empty table only if that refers to one that is truncated. A conversion that shifts a unique column stopped a
+subscriber too, so `RewriteDifference` sends each update after those that free its new values.
 
-Cost: the updates go in key order, so a conversion that permutes a unique column needs the same USING at the subscriber first.
+Cost: rows that swap their values are sent as deletions and insertions. If a publication omits those and `truncate`, only updates are left,
+which need the same USING at the subscriber first.
 
-Test: `ChangeSenderTest.rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable`.
+Test: `ChangeSenderTest.rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable`, `rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`
+and `rewriteThatSwapsUniqueValuesDeletesTheirRowsFirst`.

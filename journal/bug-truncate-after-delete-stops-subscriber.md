@@ -9,6 +9,7 @@ Symptom: the subscriber refused to truncate a parent without its child.
 Cause: TRUNCATE skipped the child, which was empty only within the transaction.
 
 Fix: a statement that truncates any rows also truncates its empty published tables that have a foreign key. A table in a publication without
-`truncate` is still skipped, because that would lose its deletions.
+`truncate` keeps its storage and its deletions, and from cluster version 4 a marker adds it to the truncation.
 
-Test: `ChangeSenderTest.truncationNamesAReferencingTableThatItsTransactionHasEmptied`.
+Test: `ChangeSenderTest.truncationNamesAReferencingTableThatItsTransactionHasEmptied` and
+`truncationNamesAnEmptiedTableThatIsAlsoPublishedWithoutTruncate`.

@@ -76,6 +76,9 @@ public final class ChangeSender {
     /** The current transaction's rewrites that are sent as updates or, as in PostgreSQL, not at all. */
     private final Map<Integer, StreamRecord.Rewrite> untruncatedRewritesByOid = new HashMap<>();
 
+    /** Its other rewrites, whose deletions a truncation replaces. */
+    private final Set<Integer> truncatedRewriteOids = new HashSet<>();
+
     /** The tables that the current transaction redefines, and those of them that it sends without their new primary key. */
     private final Set<Integer> redefinedTableOids = new HashSet<>();
 
@@ -273,6 +276,15 @@ public final class ChangeSender {
                             || !getEncoder(rewrite.tableOid(), part.transactionStart(), snapshot)
                                     .isPublished(Publication.Operation.TRUNCATE)) {
                         untruncatedRewritesByOid.put(rewrite.tableOid(), rewrite);
+                    } else {
+                        truncatedRewriteOids.add(rewrite.tableOid());
+                    }
+                }
+                case StreamRecord.RewriteEnd(int tableOid) -> untruncatedRewritesByOid.remove(tableOid);
+                case StreamRecord.RowChange change
+                when change.operation() == Publication.Operation.DELETE -> {
+                    if (!truncatedRewriteOids.contains(change.tableOid())) {
+                        sendChange(change, position, part, partBytes, snapshot);
                     }
                 }
                 case StreamRecord.RowChange change -> {
@@ -306,6 +318,7 @@ public final class ChangeSender {
             }
             hasSentBegin = false;
             untruncatedRewritesByOid.clear();
+            truncatedRewriteOids.clear();
             rekeyedTableOids.forEach(this::forgetDefinition);
             rekeyedTableOids.clear();
             redefinedTableOids.clear();
@@ -313,23 +326,30 @@ public final class ChangeSender {
         }
     }
 
-    /** Returns tableOids without the untruncated rewrites, and without the empty tables that only those have added. */
+    /** Returns tableOids without the empty tables and the untruncated rewrites, except those that refer to a returned table. */
     private List<Integer> selectTruncatedTables(List<Integer> tableOids, StreamLog.Part part, Snapshot snapshot) {
         if (untruncatedRewritesByOid.isEmpty()) {
             return tableOids;
         }
         int replacedCount = untruncatedRewritesByOid.values().iterator().next().replacedTableCount();
-        Multimap<Integer, Integer> emptyOidsByReferencedOid = ArrayListMultimap.create();
-        for (int oid : tableOids.subList(replacedCount, tableOids.size())) {
-            StreamLog.readTable(snapshot, oid, part.transactionStart())
-                    .table()
-                    .foreignKeys()
-                    .forEach(key -> emptyOidsByReferencedOid.put(key.referencedTableOid(), oid));
+        Multimap<Integer, Integer> oidsByReferencedOid = ArrayListMultimap.create();
+        for (int oid : tableOids) {
+            if (getEncoder(oid, part.transactionStart(), snapshot).isPublished(Publication.Operation.TRUNCATE)) {
+                StreamLog.readTable(snapshot, oid, part.transactionStart())
+                        .table()
+                        .foreignKeys()
+                        .forEach(key -> oidsByReferencedOid.put(key.referencedTableOid(), oid));
+            }
         }
         List<Integer> selectedOids = new ArrayList<>(tableOids.subList(0, replacedCount));
         selectedOids.removeAll(untruncatedRewritesByOid.keySet());
         for (int index = 0; index < selectedOids.size(); index++) {
-            selectedOids.addAll(emptyOidsByReferencedOid.removeAll(selectedOids.get(index)));
+            selectedOids.addAll(oidsByReferencedOid.removeAll(selectedOids.get(index)));
+        }
+        for (int oid : selectedOids) {
+            if (untruncatedRewritesByOid.remove(oid) != null) {
+                truncatedRewriteOids.add(oid);
+            }
         }
         return selectedOids.stream().distinct().toList();
     }

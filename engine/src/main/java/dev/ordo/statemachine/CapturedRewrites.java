@@ -1,43 +1,90 @@
 package dev.ordo.statemachine;
 
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The tables whose rows the current transaction has copied to new storage. Its origin deletes a key that never exists for each. */
+/** What an origin tells the change capture about its rewrites and truncations. A marker is the deletion of a key that never exists. */
 public final class CapturedRewrites {
     private static final byte[] PREFIX =
             SystemKeys.begin(SystemKeys.REWRITE_MARKER).toByteArray();
 
-    private final Map<Integer, Boolean> keepsKeysByTableOid = new TreeMap<>();
+    /** What a marker says of its table. The ordinals are part of the message format. */
+    public enum Marker {
+        /** Its writes are copies of its rows, which a consumer cannot match with the old ones. */
+        COPIED_WITH_OTHER_KEYS,
+        /** Its writes are copies of its rows with the same primary keys, up to {@link #NEW_ROWS}. */
+        COPIED_WITH_SAME_KEYS,
+        /** It keeps its storage, but all its rows are written, so that it can be truncated with the table that it refers to. */
+        RESENT,
+        /** It was empty at some time in the transaction, so that it can be truncated before its changes. */
+        EMPTIED,
+        /** The row whose key follows has no copy. */
+        DELETED_ROW,
+        /** Its further writes are not copies. */
+        NEW_ROWS;
 
-    CapturedRewrites() {}
-
-    public static byte[] createMarkerKey(int tableOid, boolean keepsKeys) {
-        return new ByteWriter()
-                .writeBytes(PREFIX)
-                .writeInt(tableOid)
-                .writeBoolean(keepsKeys)
-                .toByteArray();
-    }
-
-    void examineWrite(Write write) {
-        if (Arrays.mismatch(write.key(), PREFIX) == PREFIX.length) {
-            ByteReader in = new ByteReader(write.key(), PREFIX.length, write.key().length - PREFIX.length);
-            keepsKeysByTableOid.put(in.readInt(), in.readBoolean());
+        public byte[] createKey(int tableOid, byte... rowKey) {
+            return new ByteWriter()
+                    .writeBytes(PREFIX)
+                    .writeInt(tableOid)
+                    .writeByte(MARKERS.indexOf(this))
+                    .writeBytes(rowKey)
+                    .toByteArray();
         }
     }
 
-    /** Returns the records of the marked tables, and forgets those. */
-    List<StreamRecord> takeRecords(boolean isTruncatable, int replacedTableCount) {
+    private static final List<Marker> MARKERS = List.of(Marker.values());
+
+    private final Map<Integer, Boolean> keepsKeysByTableOid = new TreeMap<>();
+    final Set<Integer> resentTableOids = new TreeSet<>();
+    final Set<Integer> emptiedTableOids = new TreeSet<>();
+
+    CapturedRewrites() {}
+
+    /** Returns the record that belongs at the position of write, or null. */
+    @Nullable
+    StreamRecord examineWrite(Write write) {
+        if (Arrays.mismatch(write.key(), PREFIX) != PREFIX.length) {
+            return null;
+        }
+        ByteReader in = new ByteReader(write.key(), PREFIX.length, write.key().length - PREFIX.length);
+        int tableOid = in.readInt();
+        switch (MARKERS.get(in.readByte())) {
+            case COPIED_WITH_OTHER_KEYS -> keepsKeysByTableOid.put(tableOid, false);
+            case COPIED_WITH_SAME_KEYS -> keepsKeysByTableOid.put(tableOid, true);
+            case RESENT -> resentTableOids.add(tableOid);
+            case EMPTIED -> emptiedTableOids.add(tableOid);
+            case DELETED_ROW -> {
+                return new StreamRecord.RowChange(
+                        Publication.Operation.DELETE, tableOid, in.readBytes(in.remaining()), new byte[0], new byte[0]);
+            }
+            case NEW_ROWS -> {
+                return new StreamRecord.RewriteEnd(tableOid);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the records of the copied tables. */
+    List<StreamRecord> listRecords(boolean isTruncatable, int replacedTableCount) {
         List<StreamRecord> records = new ArrayList<>();
         keepsKeysByTableOid.forEach((oid, keepsKeys) ->
                 records.add(new StreamRecord.Rewrite(oid, keepsKeys, isTruncatable, replacedTableCount)));
-        keepsKeysByTableOid.clear();
         return records;
+    }
+
+    void clear() {
+        keepsKeysByTableOid.clear();
+        resentTableOids.clear();
+        emptiedTableOids.clear();
     }
 }

@@ -58,13 +58,17 @@ public final class CapturedTables {
         this.catalog = catalog;
         for (PublishedTable published : PublishedTable.listAll(catalog)) {
             Table table = published.table();
-            Index identity = table.findIdentityIndex();
-            boolean isIdentityInKey = identity != null
-                    && table.isClustered(identity)
-                    && identity.keys().stream().allMatch(key -> KeyCodec.isLossless(key.type()));
-            entriesByStorageId.put(table.storageId(), new Entry(published, !isIdentityInKey));
+            entriesByStorageId.put(table.storageId(), new Entry(published, !isIdentityInKey(table)));
             tablesByOid.put(table.oid(), published);
         }
+    }
+
+    /** Returns whether the key of a row of table holds its replica identity. */
+    public static boolean isIdentityInKey(Table table) {
+        Index identity = table.findIdentityIndex();
+        return identity != null
+                && table.isClustered(identity)
+                && identity.keys().stream().allMatch(key -> KeyCodec.isLossless(key.type()));
     }
 
     public boolean isEmpty() {
@@ -170,8 +174,8 @@ public final class CapturedTables {
                 .allMatch(Set.copyOf(oids)::contains);
     }
 
-    /** Adds the empty tables that refer to those of oids. TRUNCATE skips them, but a subscriber must name them. */
-    List<Integer> addEmptyReferencingTables(Set<Integer> oids, StoreReader state) {
+    /** Adds the tables that refer to those of oids, and are empty or in emptiedOids. TRUNCATE skips them, but a subscriber must name them. */
+    List<Integer> addEmptyReferencingTables(Set<Integer> oids, Set<Integer> emptiedOids, StoreReader state) {
         List<Integer> allOids = new ArrayList<>(oids);
         for (int index = 0; index < allOids.size(); index++) {
             for (ForeignKey key : catalog.getReferencingKeys(allOids.get(index))) {
@@ -179,7 +183,7 @@ public final class CapturedTables {
                     byte[] prefix = TableLayout.encodePrefix(
                             catalog.getTable(key.tableOid()).storageId());
                     try (Cursor rows = state.scan(prefix, KeyCodec.getPrefixEnd(prefix), false, ReadMode.BLOCKING)) {
-                        if (!rows.next()) {
+                        if (emptiedOids.contains(key.tableOid()) || !rows.next()) {
                             allOids.add(key.tableOid());
                         }
                     }

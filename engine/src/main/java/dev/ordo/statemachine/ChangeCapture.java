@@ -166,11 +166,14 @@ final class ChangeCapture {
         if (current == null) {
             return;
         }
-        rewrites.examineWrite(write);
+        StreamRecord markerRecord = rewrites.examineWrite(write);
         if (CatalogKeys.isVersionKey(write.key())) {
             hasChangedCatalog = true;
-        } else if (hasChangedCatalog && TableWatches.getStorageId(write.key()) >= 0) {
+        } else if (hasChangedCatalog && (markerRecord != null || TableWatches.getStorageId(write.key()) >= 0)) {
             current = captureSchemaChange(current);
+        }
+        if (markerRecord != null) {
+            appendRecord(markerRecord);
         }
         CapturedTables.Entry entry = current.findEntry(write);
         if (entry == null) {
@@ -226,12 +229,15 @@ final class ChangeCapture {
             replaceDefinition(oid, table == null ? null : encodeTable(table));
         }
         replacedTableOids = current.findReplacedTables(previous);
+        replacedTableOids.addAll(rewrites.resentTableOids);
         if (!replacedTableOids.isEmpty()) {
-            List<Integer> truncatedOids = current.addEmptyReferencingTables(replacedTableOids, writer);
-            rewrites.takeRecords(current.containsReferencingTables(truncatedOids), replacedTableOids.size())
+            List<Integer> truncatedOids =
+                    current.addEmptyReferencingTables(replacedTableOids, rewrites.emptiedTableOids, writer);
+            rewrites.listRecords(current.containsReferencingTables(truncatedOids), replacedTableOids.size())
                     .forEach(this::appendRecord);
             appendRecord(new StreamRecord.Truncation(truncatedOids));
         }
+        rewrites.clear();
         return current;
     }
 

@@ -14,6 +14,7 @@ public sealed interface StreamRecord {
     int TRUNCATION = 3;
     int REDEFINITION = 4;
     int REWRITE = 5;
+    int REWRITE_END = 6;
 
     /**
      * The change of a row, in its stored form.
@@ -44,6 +45,9 @@ public sealed interface StreamRecord {
     record Rewrite(int tableOid, boolean keepsKeys, boolean isTruncatable, int replacedTableCount)
             implements StreamRecord {}
 
+    /** The table's further insertions in this transaction are not the copies of a {@link Rewrite}. */
+    record RewriteEnd(int tableOid) implements StreamRecord {}
+
     default void encode(ByteWriter out) {
         switch (this) {
             case RowChange change -> {
@@ -66,6 +70,7 @@ public sealed interface StreamRecord {
                         .writeBoolean(rewrite.keepsKeys)
                         .writeBoolean(rewrite.isTruncatable)
                         .writeVarInt(rewrite.replacedTableCount);
+            case RewriteEnd end -> out.writeByte(REWRITE_END).writeVarInt(end.tableOid);
             case Redefinition redefinition -> out.writeByte(REDEFINITION).writeVarInt(redefinition.tableOid);
         }
     }
@@ -80,6 +85,7 @@ public sealed interface StreamRecord {
                 new Truncation(
                         Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
             case REWRITE -> new Rewrite(in.readVarInt(), in.readBoolean(), in.readBoolean(), in.readVarInt());
+            case REWRITE_END -> new RewriteEnd(in.readVarInt());
             case REDEFINITION -> new Redefinition(in.readVarInt());
             default -> throw new IllegalStateException("unknown stream record: kind=" + kind);
         };

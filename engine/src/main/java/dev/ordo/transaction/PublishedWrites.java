@@ -1,9 +1,6 @@
 package dev.ordo.transaction;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.RewriteMarker;
@@ -13,44 +10,55 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
-import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;
-import dev.ordo.statemachine.CapturedRewrites;
+import dev.ordo.statemachine.CapturedRewrites.Marker;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
-import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the writes of a transaction with DDL, TRUNCATE or setval for the change stream. */
 final class PublishedWrites {
-    /** Values of these kinds name the same row at a subscriber if they have the same text. */
-    private static final Set<TypeKind> INTERCHANGEABLE_KINDS =
-            Set.of(TypeKind.INTEGER, TypeKind.NUMERIC, TypeKind.TEXT, TypeKind.UUID);
-
+    private final SiteServices site;
     private final RecordingTransaction transaction;
     private final int clusterVersion;
     private final Catalog oldCatalog;
     private final Catalog newCatalog;
 
+    /** The rewritten tables that only a truncation expresses, and those that a statement has emptied. */
+    private final List<Table> rekeyedTables = new ArrayList<>();
+
+    private final List<Table> truncatedTables = new ArrayList<>();
+
     PublishedWrites(SiteServices site, RecordingTransaction transaction) {
+        this.site = site;
         this.transaction = transaction;
         this.clusterVersion = site.stateMachine.getClusterVersion();
         this.oldCatalog = transaction.loadCommittedCatalog();
         this.newCatalog = site.catalogStore.load(transaction);
     }
 
+    /** Returns whether {@link #prepareWrites} may read far more rows than transaction has. */
+    static boolean mayReadTables(SiteServices site, RecordingTransaction transaction) {
+        return transaction.hasStructuralWrites() && site.stateMachine.getCapturedTables() != null;
+    }
+
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     void prepareWrites() {
         transaction.orderedStorageIds = new HashSet<>();
+        transaction.orderedKeys = new ArrayList<>();
+        transaction.setReadMode(ReadMode.BLOCKING);
         for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
             Table table = published.table();
             if (oldCatalog.findObject(table.oid()) instanceof Table oldTable) {
@@ -61,22 +69,46 @@ final class PublishedWrites {
                     }
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);
-                } else if (!wasEmpty(oldTable)) {
-                    checkTruncationPublished(table); // Its rows were deleted, and it has got a primary key.
+                } else {
+                    if (!wasEmpty(oldTable)) {
+                        checkTruncationPublished(table); // Its rows were deleted, and it has got a primary key.
+                    }
+                    rekeyedTables.add(table);
                 }
             }
         }
+        if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            ReferencingTables referencing = new ReferencingTables(site, transaction, oldCatalog, newCatalog);
+            rekeyedTables.forEach(table -> referencing.addTables(table, true));
+            truncatedTables.forEach(table -> referencing.addTables(table, false));
+            referencing.resentTables.forEach(this::resendRows);
+        }
     }
 
-    /** Returns the net writes of transaction, but last and in their original order those to its ordered storage. */
+    private void resendRows(Table table) {
+        if (ReferencingTables.listWrites(transaction, table).isEmpty()) {
+            transaction.delete(Marker.COPIED_WITH_OTHER_KEYS.createKey(table.oid()));
+        } else {
+            checkTruncationPublished(table);
+        }
+        transaction.delete(Marker.RESENT.createKey(table.oid()));
+        transaction.orderedStorageIds.remove(table.storageId());
+        ReferencingTables.readRows(transaction, table, transaction::put);
+    }
+
+    /** Returns the net writes of transaction, with those of its ordered keys last, and then all writes to its ordered storage. */
     static List<Write> listWrites(RecordingTransaction transaction) {
-        if (transaction.orderedStorageIds.isEmpty()) {
+        if (transaction.orderedStorageIds.isEmpty() && transaction.orderedKeys.isEmpty()) {
             return transaction.getNetWrites();
         }
+        Map<byte[], Integer> indexesByKey = new TreeMap<>(Arrays::compareUnsigned);
+        transaction.orderedKeys.forEach(key -> indexesByKey.put(key, indexesByKey.size()));
         Predicate<Write> isOrdered =
                 write -> transaction.orderedStorageIds.contains(TableWatches.getStorageId(write.key()));
         return Stream.concat(
-                        transaction.getNetWrites().stream().filter(isOrdered.negate()),
+                        transaction.getNetWrites().stream()
+                                .filter(isOrdered.negate())
+                                .sorted(Comparator.comparing(write -> indexesByKey.getOrDefault(write.key(), -1))),
                         transaction.getWrites(0, transaction.getWriteCount()).stream()
                                 .filter(isOrdered))
                 .toList();
@@ -85,87 +117,72 @@ final class PublishedWrites {
     private void markRewrite(Table oldTable, Table table) {
         int storageId = oldTable.storageId();
         RewriteMarker rewrite = null;
-        boolean hasChangedRows = false;
+        List<byte[]> changedKeys = new ArrayList<>();
         for (Write write : transaction.getWrites(0, transaction.getWriteCount())) {
             RewriteMarker marker = RewriteMarker.decodeKey(write.key());
             if (marker != null && marker.oldStorageId() == storageId) {
                 rewrite = marker;
             } else if (TableWatches.getStorageId(write.key()) == storageId) {
                 if (write.end() == null) {
-                    hasChangedRows = true;
+                    changedKeys.add(write.key());
                 } else if (rewrite == null) {
-                    return; // After a TRUNCATE, all rows are new.
+                    truncatedTables.add(table); // After a TRUNCATE, all rows are new.
+                    return;
                 } else {
                     storageId = rewrite.newStorageId();
                     rewrite = null;
                 }
             }
         }
-        if (wasEmpty(oldTable)) {
+        if (clusterVersion < ValueContext.CORRECTED_CLUSTER_VERSION) {
+            if (!wasEmpty(oldTable)) {
+                checkTruncationPublished(table);
+            }
             return;
         }
-        // Updates have no old rows here, which a subscriber without a key would need in order to find the changed ones.
-        boolean keepsKeys = !(hasChangedRows && table.findIdentityIndex() == null) && hasSameKeys(oldTable, table);
-        if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION && (keepsKeys || !hasChangedRows)) {
-            transaction.delete(CapturedRewrites.createMarkerKey(table.oid(), keepsKeys));
+        List<byte[]> orderedKeys = orderKeys(oldTable, table, changedKeys);
+        if (orderedKeys != null) {
+            transaction.delete(Marker.COPIED_WITH_SAME_KEYS.createKey(table.oid()));
+            orderedKeys.stream()
+                    .filter(key -> TableWatches.getStorageId(key) < 0)
+                    .forEach(transaction::delete);
+            transaction.orderedKeys.addAll(orderedKeys);
+            return;
+        }
+        rekeyedTables.add(table);
+        if (changedKeys.isEmpty()) {
+            transaction.delete(Marker.COPIED_WITH_OTHER_KEYS.createKey(table.oid()));
         } else {
             checkTruncationPublished(table);
         }
     }
 
+    private @Nullable List<byte[]> orderKeys(Table oldTable, Table table, List<byte[]> changedKeys) {
+        List<Publication> publications = Publication.listByTable(newCatalog, table.oid());
+        if (newCatalog.getReferencingKeys(table.oid()).isEmpty()
+                && RewriteDifference.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
+            return null;
+        }
+        MemoryReservation memory = new MemoryReservation(site.memory);
+        try {
+            return new RewriteDifference(transaction, oldTable, table, publications).orderKeys(changedKeys, memory);
+        } finally {
+            memory.resize(0);
+        }
+    }
+
     private boolean wasEmpty(Table oldTable) {
-        try (KeyValueCursor rows = scanCommittedRows(oldTable)) {
+        return isEmpty(new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING), oldTable);
+    }
+
+    static boolean isEmpty(KeyValueTransaction state, Table table) {
+        try (KeyValueCursor rows = scanRows(state, table)) {
             return !rows.next();
         }
     }
 
-    /** Returns whether both versions of a table have the same primary key, and rows with the same values of it. */
-    private boolean hasSameKeys(Table oldTable, Table table) {
-        Index oldKey = oldTable.findPrimaryKey();
-        Index key = table.findPrimaryKey();
-        if (oldKey == null || key == null || !oldKey.getColumnIds().equals(key.getColumnIds())) {
-            return false;
-        }
-        for (int columnId : key.getColumnIds()) {
-            TypeKind oldKind = oldTable.getColumn(columnId).type().kind();
-            TypeKind kind = table.getColumn(columnId).type().kind();
-            if (oldKind != kind && !INTERCHANGEABLE_KINDS.containsAll(List.of(oldKind, kind))) {
-                return false;
-            }
-        }
-        try (KeyValueCursor oldRows = scanCommittedRows(oldTable);
-                KeyValueCursor newRows = scanRows(transaction, table)) {
-            return hashKeys(oldTable, key.getColumnIds(), oldRows) == hashKeys(table, key.getColumnIds(), newRows);
-        }
-    }
-
-    /** Returns a hash of the columns with columnIds in rows, which does not depend on the order of the rows. */
-    private static long hashKeys(Table table, List<Integer> columnIds, KeyValueCursor rows) {
-        TableLayout layout = new TableLayout(table);
-        long sum = 0;
-        while (rows.next()) {
-            @Nullable Object[] row = layout.decodeRow(rows.getKey(), rows.getValue());
-            Hasher hasher = Hashing.murmur3_128().newHasher();
-            for (int columnId : columnIds) {
-                Object value = row[table.getColumnIndex(columnId)];
-                String text = switch (value) {
-                    case BigDecimal number -> number.stripTrailingZeros().toPlainString();
-                    case byte[] bytes -> HexFormat.of().formatHex(bytes);
-                    case null, default -> String.valueOf(value);
-                };
-                hasher.putUnencodedChars(text).putInt(text.length());
-            }
-            sum += hasher.hash().asLong();
-        }
-        return sum;
-    }
-
-    private KeyValueCursor scanCommittedRows(Table table) {
-        return scanRows(new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING), table);
-    }
-
     /** The rewrite's own scan has put the old rows into the read set. */
-    private static KeyValueCursor scanRows(KeyValueTransaction state, Table table) {
+    static KeyValueCursor scanRows(KeyValueTransaction state, Table table) {
         byte[] prefix = TableLayout.encodePrefix(table.storageId());
         return state.scanUnrecorded(prefix, KeyCodec.getPrefixEnd(prefix), false);
     }

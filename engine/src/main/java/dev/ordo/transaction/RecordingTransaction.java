@@ -85,6 +85,9 @@ final class RecordingTransaction extends BufferedTransaction {
     /** See {@link PublishedWrites#listWrites}. */
     Set<Integer> orderedStorageIds = Set.of();
 
+    /** The written keys that the change stream needs in this order. */
+    List<byte[]> orderedKeys = List.of();
+
     private final SiteServices site;
     private Snapshot snapshot;
     private long snapshotSeqno;

@@ -502,7 +502,7 @@ public final class Transaction {
             rollback();
             return CompletableFuture.completedFuture(snapshotSeqno);
         }
-        if (mode == ReadMode.NON_BLOCKING && current.isLarge()) {
+        if (mode == ReadMode.NON_BLOCKING && (current.isLarge() || PublishedWrites.mayReadTables(site, current))) {
             throw WouldBlockException.INSTANCE;
         }
         List<Message.SkipSequenceValues> skips = current.privateSequences.listRollbackSkips();

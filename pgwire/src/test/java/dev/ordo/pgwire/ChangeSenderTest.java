@@ -171,8 +171,7 @@ class ChangeSenderTest extends ServerFixture {
     void rewriteOfAReferencedTableBesideAnInsertionIsSentWithoutATruncation() throws IOException {
         createReferencingRow();
         runTransactions("ALTER TABLE seats ALTER sold TYPE numeric(8, 2); INSERT INTO seats VALUES (2, 0)");
-        ExpectedFailure.assertStillFails(
-                "T tableCount=1", () -> assertThat(readTransaction()).containsExactly("U 1 0.00", "I 2 0.00"));
+        assertThat(readTransaction()).containsExactly("U 1 0.00", "I 2 0.00");
     }
 
     @Test
@@ -181,8 +180,7 @@ class ChangeSenderTest extends ServerFixture {
         runTransactions(
                 "CREATE PUBLICATION history FOR TABLE bookings WITH (publish = 'delete')",
                 "DELETE FROM bookings; TRUNCATE seats, bookings");
-        ExpectedFailure.assertStillFails(
-                "T tableCount=1", () -> assertThat(readTransaction()).contains("T tableCount=2"));
+        assertThat(readTransaction()).contains("T tableCount=2");
     }
 
     @Test
@@ -203,8 +201,52 @@ class ChangeSenderTest extends ServerFixture {
                 "INSERT INTO seats VALUES (2, 1)",
                 "ALTER TABLE seats ALTER sold TYPE int USING sold + 1");
         assertThat(readTransaction()).containsExactly("I 2 1");
-        ExpectedFailure.assertStillFails(
-                "U 1 1", () -> assertThat(readTransaction()).containsExactly("U 2 2", "U 1 1"));
+        assertThat(readTransaction()).containsExactly("U 2 2", "U 1 1");
+    }
+
+    @Test
+    void rewriteOfAReferencedTableSendsTheDeletionsOfItsTransaction() throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "INSERT INTO seats VALUES (2, 0), (3, 0)",
+                "DELETE FROM seats WHERE id = 2; ALTER TABLE seats ALTER sold TYPE text; UPDATE seats SET id = 4 WHERE id = 3");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("D 2", "D 3", "U 1 0", "I 4 0");
+    }
+
+    @Test
+    void rewriteThatSwapsUniqueValuesDeletesTheirRowsFirst() throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "ALTER TABLE seats ADD UNIQUE (sold)",
+                "INSERT INTO seats VALUES (2, 1), (3, 2)",
+                "ALTER TABLE seats ALTER sold TYPE int USING 2 - sold");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("D 1", "D 3", "U 2 1", "I 1 2", "I 3 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"ALTER id TYPE int USING id + 10", "DROP CONSTRAINT seats_pkey, ADD PRIMARY KEY (sold, id)"})
+    void rewriteWithOtherPrimaryKeysSendsTheReferencingTablesAgain(String action) throws IOException {
+        runTransactions(
+                """
+                ALTER TABLE seats ADD UNIQUE (sold); CREATE TABLE holds (id int PRIMARY KEY REFERENCES seats (sold));
+                CREATE TABLE notes (hold_id int REFERENCES holds, body text)""",
+                "INSERT INTO holds VALUES (0); INSERT INTO notes VALUES (0, 'window')",
+                "ALTER TABLE seats " + action);
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).hasSize(4).startsWith("T tableCount=3").contains("I 0", "I 0 window");
+    }
+
+    @Test
+    void rewriteOfAnEmptyReferencedTableIsSentWithoutATruncation() throws IOException {
+        runTransactions(
+                "CREATE TABLE fares (id int PRIMARY KEY, price int); ALTER TABLE seats ADD fare_id int REFERENCES fares",
+                "ALTER TABLE fares ALTER price TYPE text; INSERT INTO fares VALUES (7, 'free')");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("I 7 free");
     }
 
     private void createReferencingRow() throws IOException {
