@@ -50,6 +50,11 @@ final class SessionValueContext implements ValueContext {
     }
 
     @Override
+    public int getExtraFloatDigits() {
+        return context.settings.getValues().getExtraFloatDigits();
+    }
+
+    @Override
     public IntervalStyle getIntervalStyle() {
         return context.getIntervalStyle();
     }

@@ -37,6 +37,7 @@ class ScriptedComparisonTest {
                 "deferrable_keys",
                 "stored_definitions",
                 "volatile_evaluation",
+                "side_effects",
                 "names_and_records"
             })
     void scriptAgreesWithPostgres(String name) throws Exception {

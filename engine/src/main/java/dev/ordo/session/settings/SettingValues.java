@@ -2,6 +2,7 @@ package dev.ordo.session.settings;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class SettingValues {
     private final DateOrder dateOrder;
     private final List<String> searchPath;
     private final ReadConsistency readConsistency;
+    private final int extraFloatDigits;
     private final long minSeqno;
     private final long byteCount;
     private final long slowStatementNanos;
@@ -67,6 +70,7 @@ public final class SettingValues {
         readConsistency = ReadConsistency.valueOf(get(Setting.READ_MODE).toUpperCase(Locale.ROOT));
         intervalStyle = IntervalStyle.valueOf(get(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT));
         dateOrder = DateOrder.valueOf(get(Setting.DATE_STYLE));
+        extraFloatDigits = Objects.requireNonNullElse(Ints.tryParse(get(Setting.EXTRA_FLOAT_DIGITS)), 1);
         minSeqno = Long.parseLong(get(Setting.MIN_SEQNO));
         statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
         idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
@@ -174,6 +178,10 @@ public final class SettingValues {
     /** Returns the duration from which a statement is logged. */
     public long getSlowStatementNanos() {
         return slowStatementNanos;
+    }
+
+    public int getExtraFloatDigits() {
+        return extraFloatDigits;
     }
 
     public long getMinSeqno() {

@@ -117,14 +117,15 @@ public sealed interface Expression {
     /** {@code ROW(fields)} or {@code (a, b)}. */
     record Row(List<Expression> fields) implements Expression {}
 
-    /** {@code operand[index]}. */
-    record Subscript(Expression operand, Expression index) implements Expression {}
+    /** {@code operand[index]}. If followsSlice, operand is a slice without parentheses, so this is a further dimension. */
+    record Subscript(Expression operand, Expression index, boolean followsSlice) implements Expression {}
 
     /** {@code operand[lower:upper]}. */
     record Slice(
             Expression operand,
             @Nullable Expression lower,
-            @Nullable Expression upper) implements Expression {}
+            @Nullable Expression upper,
+            boolean followsSlice) implements Expression {}
 
     /** {@code (operand).field}; a null {@code field} is {@code (operand).*}. */
     record FieldSelection(

@@ -1,15 +1,12 @@
 package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.ast.TableConstraint.Deferrability;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,14 +89,9 @@ public record Index(
     }
 
     /** Returns whether the entries may be those of release 0.1.0, in which the time zone MSK was always UTC+3. */
-    public boolean mayBeOutdated() {
+    public boolean mayBeOutdated(Catalog catalog) {
         return !hasZoneHistory
-                && getExpressions().stream()
-                        .anyMatch(expression ->
-                                Ascii.toLowerCase(expression.text()).contains("'msk'")
-                                        && SyntaxTrees.findAll(expression, Expression.FunctionCall.class).stream()
-                                                .anyMatch(call -> Set.of("timezone", "date_trunc", "make_timestamptz")
-                                                        .contains(call.name().name())));
+                && getExpressions().stream().anyMatch(expression -> ZoneDependence.mayUseMsk(expression, catalog));
     }
 
     public Index withZoneHistory() {

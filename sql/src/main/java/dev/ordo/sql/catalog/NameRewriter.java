@@ -73,10 +73,13 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
                 .map(FromItem.Relation::name)
                 .filter(name -> name.schema() == null && !mayDenoteWithQuery(name, statement))
                 .forEach(names::add);
-        SyntaxTrees.findAll(statement, DmlStatement.Insert.class).forEach(insert -> names.add(insert.table()));
-        SyntaxTrees.findAll(statement, DmlStatement.Update.class).forEach(update -> names.add(update.table()));
-        SyntaxTrees.findAll(statement, DmlStatement.Delete.class).forEach(delete -> names.add(delete.table()));
         TextEditor editor = new TextEditor(statementText);
+        SyntaxTrees.findAll(statement, DmlStatement.Insert.class)
+                .forEach(insert -> replaceRelationName(editor, insert.table(), insert.alias() != null));
+        SyntaxTrees.findAll(statement, DmlStatement.Update.class)
+                .forEach(update -> replaceRelationName(editor, update.table(), update.alias() != null));
+        SyntaxTrees.findAll(statement, DmlStatement.Delete.class)
+                .forEach(delete -> replaceRelationName(editor, delete.table(), delete.alias() != null));
         names.forEach(name -> replaceName(editor, name, catalog.findRelation(name, searchPath)));
         for (TypeName type : SyntaxTrees.findAll(statement, TypeName.class)) {
             replaceName(editor, type.name(), catalog.findRowType(type, searchPath));
@@ -124,21 +127,24 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
             }
         }
         for (FromItem.Relation item : SyntaxTrees.findAll(tree, FromItem.Relation.class)) {
-            Relation relation = item.name().schema() == null ? null : catalog.findRelation(item.name(), searchPath);
-            if (relation != null) {
-                QualifiedName name = nameMapper.apply(relation);
-                boolean needsAlias =
-                        item.alias() == null && !name.name().equals(item.name().name());
-                editor.replaceName(
-                        item.name().position(),
-                        Identifiers.quote(name)
-                                + (needsAlias
-                                        ? " AS " + Identifiers.quote(item.name().name())
-                                        : ""));
+            if (item.name().schema() != null) {
+                replaceRelationName(editor, item.name(), item.alias() != null);
             }
         }
         rewriteRelationLiterals(editor);
         return editor.getText();
+    }
+
+    /** Unless hasAlias, a renamed relation gets its old name as an alias, which its columns may use as a qualifier. */
+    private void replaceRelationName(TextEditor editor, QualifiedName oldName, boolean hasAlias) {
+        Relation relation = catalog.findRelation(oldName, searchPath);
+        if (relation != null) {
+            QualifiedName name = nameMapper.apply(relation);
+            boolean needsAlias = !hasAlias && !name.name().equals(oldName.name());
+            editor.replaceName(
+                    oldName.position(),
+                    Identifiers.quote(name) + (needsAlias ? " AS " + Identifiers.quote(oldName.name()) : ""));
+        }
     }
 
     private void replaceName(TextEditor editor, QualifiedName name, @Nullable SchemaObject object) {

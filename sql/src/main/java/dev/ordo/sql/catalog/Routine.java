@@ -32,6 +32,9 @@ public record Routine(
         @Nullable List<String> searchPath)
         implements SchemaObject {
 
+    /** Starts a RETURN or BEGIN ATOMIC body. Unlike a catalog field, earlier releases accept it, and a dump keeps it. */
+    public static final String STANDARD_BODY_MARKER = "/* SQL-standard body */ ";
+
     /** The languages of a body. */
     public enum Language {
         SQL,
@@ -56,6 +59,10 @@ public record Routine(
             SqlType type,
             @Nullable SourceExpression defaultValue,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int relationOid) {}
+
+    public boolean hasStandardBody() {
+        return language == Language.SQL && body.startsWith(STANDARD_BODY_MARKER);
+    }
 
     public boolean isTriggerFunction() {
         return returnType.isSameAs(Types.TRIGGER);

@@ -79,7 +79,8 @@ final class IndexCommands {
                 null,
                 false);
         // Earlier releases cannot decode the property.
-        return index.mayBeOutdated() && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+        return index.mayBeOutdated(context.getCatalog())
+                        && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
                 ? index.withZoneHistory()
                 : index;
     }

@@ -16,22 +16,19 @@ import java.util.stream.Stream;
 
 /** Keeps the names in a RETURN or BEGIN ATOMIC body bound to the objects that they denoted when it was defined. */
 final class StandardBodies {
-    /** Starts such a body in the catalog. Unlike a catalog field, earlier releases accept it, and a dump keeps it. */
-    private static final String MARKER = "/* SQL-standard body */ ";
-
     private StandardBodies() {}
 
     /** Returns the statements of routine if it has such a body, and otherwise none. */
     static List<String> listStatements(Routine routine) {
-        return routine.language() == Routine.Language.SQL && routine.body().startsWith(MARKER)
-                ? Parser.parseScript(routine.body().substring(MARKER.length())).stream()
+        return routine.hasStandardBody()
+                ? Parser.parseScript(routine.body().substring(Routine.STANDARD_BODY_MARKER.length())).stream()
                         .map(ParsedStatement::text)
                         .toList()
                 : List.of();
     }
 
     static Routine replaceStatements(Routine routine, Stream<String> statements) {
-        return routine.withBody(statements.collect(Collectors.joining(";\n", MARKER, "")));
+        return routine.withBody(statements.collect(Collectors.joining(";\n", Routine.STANDARD_BODY_MARKER, "")));
     }
 
     /** Returns routine, whose body is as it was written, with names that no caller's search path affects. */

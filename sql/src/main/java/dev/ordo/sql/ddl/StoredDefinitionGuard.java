@@ -48,6 +48,7 @@ final class StoredDefinitionGuard {
         if (fragments.isEmpty()) {
             return;
         }
+        new UnmarkedBodies(context, oldCatalog).checkCalls(fragments);
         for (SchemaObject old : oldCatalog.getObjects(SchemaObject.class)) {
             StoredDefinition.listDefinitions(old).forEach((key, oldDefinition) -> {
                 if (context.getCatalog().findObject(old.oid()) instanceof SchemaObject object

@@ -6,6 +6,7 @@ import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
+import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
@@ -125,7 +126,27 @@ final class TriggerCommands {
         SyntaxTrees.findAll(condition, Expression.ColumnReference.class)
                 .forEach(column ->
                         checkRecordExists(Objects.requireNonNullElse(column.table(), column.name()), statement));
+        if (statement.timing() == TriggerTiming.BEFORE && readsNewGeneratedColumn(condition, table)) {
+            throw new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
+        }
         return condition;
+    }
+
+    private static boolean readsNewGeneratedColumn(SourceExpression condition, Table table) {
+        List<Expression.ColumnReference> references = SyntaxTrees.findAll(condition, Expression.ColumnReference.class);
+        boolean readsWholeRow = references.stream()
+                        .anyMatch(reference ->
+                                reference.table() == null && reference.name().equals("new"))
+                || SyntaxTrees.findAll(condition, Expression.Star.class).stream()
+                        .anyMatch(star -> "new".equals(star.table()));
+        return table.columns().stream()
+                .filter(column -> column.generation() != null)
+                .anyMatch(column -> readsWholeRow
+                        || references.stream()
+                                .anyMatch(reference -> "new".equals(reference.table())
+                                        && reference.name().equals(column.name())));
     }
 
     private static void checkRecordExists(@Nullable String recordName, DdlStatement.CreateTrigger statement) {

@@ -3,6 +3,7 @@ package dev.ordo.sql.engine;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.IncrementalQuery;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
@@ -128,6 +129,11 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             public StatementResult openCursor(
                     @Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {
                 return templatePlan.openCursor(parseLiterals(execution), reader, execution);
+            }
+
+            @Override
+            public @Nullable IncrementalQuery openIncrementally(@Nullable Object[] parameters, Execution execution) {
+                return templatePlan.openIncrementally(parseLiterals(execution), execution);
             }
 
             @Override

@@ -71,9 +71,10 @@ public final class CopyInserter implements RowInserter {
             }
             writer.checkDefinitionIsCurrent(execution);
         }
+        int firstEventIndex = StatementEvents.countPending(execution);
         writer.insertRow(writer.completeRow(row, execution));
         if (triggers != null) {
-            triggers.queueAfterRow(null, row, execution);
+            triggers.queueAfterRow(null, row, firstEventIndex, execution);
         }
         return true;
     }

@@ -43,7 +43,9 @@ public final class DeferrableKey {
     /** Has the values of entry checked when the statement ends, or at the commit if the constraint is deferred by then. */
     void queueCheck(IndexLayout.Entry entry, Execution execution) {
         byte[] prefix = getValuePrefix(entry.key(), entry.value());
-        StatementEvents.of(execution).addEvent(EVENT_BYTES + prefix.length, execution, _ -> {
+        String triggerName =
+                getIndex().kind() == Index.Kind.PRIMARY_KEY ? "PK_ConstraintTrigger_" : "Unique_ConstraintTrigger_";
+        StatementEvents.of(execution).addEvent(triggerName, EVENT_BYTES + prefix.length, execution, _ -> {
             if (execution.getDeferredConstraints().isDeferred(layout.getIndex())) {
                 execution.getDeferredConstraints().addKeyCheck(prefix);
             } else {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the expressions of a result row
  * @param columns null if the statement has no result set
  * @param tagPrefix the command tag without the row count
+ * @param isSingleRow whether it provably has at most one row
  * @param depth the nesting of its expressions and operators
  * @param operatorBytes an estimate of the heap that its expressions and operators take
  */
@@ -26,6 +27,7 @@ public record DmlPlan(
         String tagPrefix,
         Effect effect,
         boolean isModifying,
+        boolean isSingleRow,
         int slotCount,
         int depth,
         List<Subquery> subqueries,
@@ -129,6 +131,20 @@ public record DmlPlan(
         execution.rootOperator = root;
         chargeStart(execution);
         return new QueryResult(new Frame(execution, reader, parameters, new Object[slotCount]), LazyCursor::new);
+    }
+
+    @Override
+    public @Nullable IncrementalQuery openIncrementally(@Nullable Object[] parameters, Execution execution) {
+        if (effect == Effect.NONE
+                || isModifying
+                || isSingleRow
+                || execution.usesOldBehavior("a partly fetched query with side effects")) {
+            return null;
+        }
+        execution.isOutermostScanTaken = true;
+        chargeStart(execution);
+        execution.releaseDepth(depth); // Each fetch charges it.
+        return new IncrementalQuery(this, parameters, execution);
     }
 
     /** Opens root at the first row. Other statements of the transaction may run between any two rows. */

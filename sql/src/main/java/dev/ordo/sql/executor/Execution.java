@@ -25,7 +25,9 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     boolean isMaintainingIndex;
 
+    /** Set by {@link #reportZoneHistoryRead}, for {@link OutdatedEntries}. */
+    boolean hasReadZoneHistory;
+
+    private @Nullable Set<Integer> repairedIndexOids;
+
     public Execution(
             StatementRunner runner,
             CatalogStore catalogStore,
@@ -129,6 +136,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Takes over the catalog and the settings as later statements of the transaction have left them. */
     void reloadSession() {
+        repairedIndexOids = null;
         catalog = catalogStore.load(ForwardingTransaction.withUnrecordedReads(transaction));
         accessControl = null;
         reloadSettings();
@@ -136,6 +144,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     /** Reads the catalog again after the statement may have changed it. */
     public void reloadCatalog() {
+        repairedIndexOids = null; // A rollback may have undone the repairs.
         catalog = catalogStore.load(transaction);
         accessControl = null;
     }
@@ -587,5 +596,18 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public SequenceStore.@Nullable Counter reclaimSequenceValues(Sequence previous, Sequence altered) {
         return context.reclaimSequenceValues(previous, altered);
+    }
+
+    @Override
+    public void reportZoneHistoryRead() {
+        hasReadZoneHistory = true;
+    }
+
+    /** Returns false if the statement has already repaired the index with indexOid. */
+    boolean markIndexRepaired(int indexOid) {
+        if (repairedIndexOids == null) {
+            repairedIndexOids = new HashSet<>();
+        }
+        return repairedIndexOids.add(indexOid);
     }
 }

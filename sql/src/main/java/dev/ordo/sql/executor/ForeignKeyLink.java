@@ -43,6 +43,11 @@ public final class ForeignKeyLink {
             @Nullable Object @Nullable [] newValues)
             implements StatementEvents.Event {
         @Override
+        public String getTriggerName() {
+            return childKey == null ? "RI_ConstraintTrigger_a_" : "RI_ConstraintTrigger_c_";
+        }
+
+        @Override
         public void process(Execution execution) {
             execution.chargeMemory(-EVENT_BYTES);
             if (childKey != null) {

@@ -87,9 +87,10 @@ public final class Modifications {
             if (newRow == null) {
                 return null;
             }
+            int firstEventIndex = StatementEvents.countPending(frame.execution);
             byte[] newKey = target.writer.updateRow(key, oldRow, newRow, frame.execution);
             if (triggers != null) {
-                triggers.queueAfterRow(oldRow, newRow, frame.execution);
+                triggers.queueAfterRow(oldRow, newRow, firstEventIndex, frame.execution);
             }
             target.storeRow(frame, newRow);
             return newKey;
@@ -181,9 +182,10 @@ public final class Modifications {
                     }
                 }
             }
+            int firstEventIndex = StatementEvents.countPending(frame.execution);
             byte[] key = target.writer.insertRow(row);
             if (triggers != null) {
-                triggers.queueAfterRow(null, row.slots, frame.execution);
+                triggers.queueAfterRow(null, row.slots, firstEventIndex, frame.execution);
             }
             if (writtenKeys != null) {
                 writtenKeys.add(ByteBuffer.wrap(key));
@@ -296,9 +298,10 @@ public final class Modifications {
                             if (triggers != null && target.fireBeforeChange(triggers, key, row, null, frame) == null) {
                                 continue;
                             }
+                            int firstEventIndex = StatementEvents.countPending(frame.execution);
                             target.writer.deleteRow(key, row, frame.execution);
                             if (triggers != null) {
-                                triggers.queueAfterRow(row, null, frame.execution);
+                                triggers.queueAfterRow(row, null, firstEventIndex, frame.execution);
                             }
                             return true;
                         }

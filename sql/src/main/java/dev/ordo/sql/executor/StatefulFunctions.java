@@ -119,6 +119,9 @@ public final class StatefulFunctions {
     private static long getLastSequenceValue(Execution execution) {
         if (execution.getCatalog().findObject(execution.getLastSequenceOid()) instanceof Sequence sequence) {
             checkSequencePrivilege(execution, sequence, Privilege.SELECT);
+        } else if (execution.getLastSequenceOid() != 0 && !execution.usesOldBehavior("lastval of a dropped sequence")) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session");
         }
         return execution.getCurrentSequenceValue(null);
     }

@@ -1,9 +1,13 @@
 package dev.ordo.sql.executor;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,24 @@ public final class StatementEvents {
     @FunctionalInterface
     interface Event {
         void process(Execution execution);
+
+        /** Returns the name of the trigger that does this in PostgreSQL, up to any number in it. */
+        default String getTriggerName() {
+            return "";
+        }
+    }
+
+    private record ChargedEvent(String triggerName, long byteCount, Event event) implements Event {
+        @Override
+        public void process(Execution execution) {
+            event.process(execution);
+            execution.chargeMemory(-byteCount);
+        }
+
+        @Override
+        public String getTriggerName() {
+            return triggerName;
+        }
     }
 
     private final Deque<Event> events = new ArrayDeque<>();
@@ -37,7 +59,7 @@ public final class StatementEvents {
 
     /** Returns whether the running statement has events. */
     public static boolean hasPending(Execution execution) {
-        return execution.events != null && !execution.events.events.isEmpty();
+        return countPending(execution) > 0;
     }
 
     /** Processes the events of the statement that has just ended, and those that their actions cause. */
@@ -56,13 +78,32 @@ public final class StatementEvents {
     }
 
     /** Adds event, and charges byteCount to the statement until it is processed. */
-    void addEvent(long byteCount, Execution execution, Event event) {
+    void addEvent(String triggerName, long byteCount, Execution execution, Event event) {
         execution.chargeMemory(byteCount);
         addedByteCount += byteCount;
-        events.addLast(_ -> {
-            event.process(execution);
-            execution.chargeMemory(-byteCount);
-        });
+        events.addLast(new ChargedEvent(triggerName, byteCount, event));
+    }
+
+    static int countPending(Execution execution) {
+        return execution.events == null ? 0 : execution.events.events.size();
+    }
+
+    /** Sorts the events of one row, which start at firstIndex, by their trigger names if the last one is out of order. */
+    void orderRowEvents(int firstIndex, Execution execution) {
+        String lastName = events.getLast().getTriggerName();
+        int eventCount = events.size() - firstIndex;
+        if (Iterators.any(
+                        Iterators.limit(events.descendingIterator(), eventCount),
+                        event -> event.getTriggerName().compareTo(lastName) > 0)
+                && !execution.usesOldBehavior("a trigger whose name precedes a constraint's")) {
+            List<Event> rowEvents = new ArrayList<>();
+            while (events.size() > firstIndex) {
+                rowEvents.add(events.removeLast());
+            }
+            rowEvents.reversed().stream()
+                    .sorted(Comparator.comparing(Event::getTriggerName))
+                    .forEachOrdered(events::addLast);
+        }
     }
 
     Multiset<Object> getBoundaryCounts() {

@@ -38,4 +38,9 @@ public interface StatementPlan {
     default StatementResult openCursor(@Nullable Object[] parameters, KeyValueTransaction reader, Execution execution) {
         throw new IllegalStateException("not a query: " + this);
     }
+
+    /** Opens a query of several rows whose functions may write. For other statements, it returns null and runs nothing. */
+    default @Nullable IncrementalQuery openIncrementally(@Nullable Object[] parameters, Execution execution) {
+        return null;
+    }
 }

@@ -8,9 +8,11 @@ import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.keyspace.RowFilter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -23,6 +25,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatementSnapshot extends ForwardingTransaction {
     private record Original(byte @Nullable [] value) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record DeletedRange(byte[] start, byte[] end) {}
+
+    private static final int ENTRY_BYTES = 80;
+
+    private final List<DeletedRange> deletedRanges = new ArrayList<>();
+    private long originalBytes;
 
     private final NavigableMap<byte[], Original> originals = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -83,11 +93,36 @@ final class StatementSnapshot extends ForwardingTransaction {
                 "tuple to be updated was already modified by an operation triggered by the current command");
     }
 
-    private void keepOriginal(byte[] key) {
-        originals.computeIfAbsent(key, _ -> new Original(delegate.getUnrecorded(key)));
+    /** Keeps the current value of key for this view, unless it already has one. */
+    void keepOriginal(byte[] key) {
+        originals.computeIfAbsent(key, _ -> {
+            byte[] value = delegate.getUnrecorded(key);
+            originalBytes += (long) ENTRY_BYTES + key.length + (value == null ? 0 : value.length);
+            return new Original(value);
+        });
+    }
+
+    long getOriginalBytes() {
+        return originalBytes;
+    }
+
+    /** Makes reads from start to end fail, because DDL has deleted that range without keeping its values. */
+    void invalidateRange(byte[] start, byte[] end) {
+        deletedRanges.add(new DeletedRange(start, end));
+    }
+
+    private void checkNotDeleted(byte[] key) {
+        for (DeletedRange range : deletedRanges) {
+            if (Arrays.compareUnsigned(range.start, key) <= 0 && Arrays.compareUnsigned(key, range.end) < 0) {
+                throw new SqlException(
+                        SqlState.OBJECT_IN_USE,
+                        "a table or index was truncated, rewritten or dropped while an open query reads it");
+            }
+        }
     }
 
     private byte @Nullable [] chooseOriginal(byte[] key, byte @Nullable [] currentValue) {
+        checkNotDeleted(key);
         Original original = originals.get(key);
         return original == null ? currentValue : original.value;
     }
@@ -120,6 +155,7 @@ final class StatementSnapshot extends ForwardingTransaction {
     private final class MergingCursor implements KeyValueCursor {
         private final KeyValueCursor current;
         private final NavigableMap<byte[], Original> range;
+        private final byte[] start;
         private final boolean isRecorded;
         private final Comparator<byte[]> order;
         private boolean hasLookahead;
@@ -131,6 +167,7 @@ final class StatementSnapshot extends ForwardingTransaction {
             NavigableMap<byte[], Original> ascending = originals.subMap(start, true, end, false);
             Comparator<byte[]> ascendingOrder = Arrays::compareUnsigned;
             this.current = current;
+            this.start = start;
             this.range = reverse ? ascending.descendingMap() : ascending;
             this.order = reverse ? ascendingOrder.reversed() : ascendingOrder;
             this.isRecorded = isRecorded;
@@ -138,6 +175,7 @@ final class StatementSnapshot extends ForwardingTransaction {
 
         @Override
         public boolean next() {
+            checkNotDeleted(start);
             do {
                 if (!hasLookahead && !isCurrentExhausted) {
                     hasLookahead = current.next();

@@ -143,15 +143,24 @@ public final class TableTriggers {
             }
         }
 
-        /** Queues AFTER ROW for the end of the statement. The caller must not modify the rows afterwards. */
+        /**
+         * Queues AFTER ROW for the end of the statement. The caller must not modify the rows afterwards.
+         *
+         * @param firstEventIndex {@link StatementEvents#countPending} before the row was written
+         */
         public void queueAfterRow(
-                @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow, Execution execution) {
+                @Nullable Object @Nullable [] oldRow,
+                @Nullable Object @Nullable [] newRow,
+                int firstEventIndex,
+                Execution execution) {
             for (BoundTrigger bound : selected) {
                 TriggerCall call = prepareCall(bound, TriggerTiming.AFTER, oldRow, newRow, execution);
                 if (call != null) {
                     long byteCount =
                             EVENT_BYTES + Values.estimateSize(call.oldRow()) + Values.estimateSize(call.newRow());
-                    StatementEvents.of(execution).addEvent(byteCount, execution, _ -> callFunction(call, execution));
+                    StatementEvents.of(execution)
+                            .addEvent(bound.trigger.name(), byteCount, execution, _ -> callFunction(call, execution));
+                    StatementEvents.of(execution).orderRowEvents(firstEventIndex, execution);
                 }
             }
         }

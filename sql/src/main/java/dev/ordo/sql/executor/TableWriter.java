@@ -37,6 +37,7 @@ public final class TableWriter {
     private final ForeignKeyLink[] incomingKeys;
     private final @Nullable TableTriggers triggers;
     private final boolean defersKeyChecks;
+    private final OutdatedEntries[] outdatedEntries;
 
     public TableWriter(
             Catalog catalog,
@@ -58,6 +59,13 @@ public final class TableWriter {
                 indexes.stream().filter(index -> !index.isClustered()).toArray(IndexLayout[]::new);
         this.clusteredIndex =
                 indexes.stream().filter(IndexLayout::isClustered).findFirst().orElse(null);
+        this.outdatedEntries = indexes.stream()
+                .filter(index -> defersKeyChecks // Other writers fill new storage.
+                        && index.getIndex().isUnique()
+                        && index.getIndex().isReadable()
+                        && index.getIndex().mayBeOutdated(catalog))
+                .map(index -> new OutdatedEntries(layout, index))
+                .toArray(OutdatedEntries[]::new);
         this.notNullColumns = IntStream.range(0, table.columns().size())
                 .filter(i -> table.columns().get(i).notNull())
                 .toArray();
@@ -160,7 +168,14 @@ public final class TableWriter {
                         .withConstraint(check.name);
             }
         }
+        repairEntries(row, execution);
         return frame;
+    }
+
+    private void repairEntries(@Nullable Object[] row, Execution execution) {
+        for (OutdatedEntries entries : outdatedEntries) {
+            entries.repairBeforeWrite(row, execution);
+        }
     }
 
     /** Inserts the row that {@link #completeRow} returned, and returns its key. */
@@ -181,6 +196,7 @@ public final class TableWriter {
     /** Replaces oldRow, which is stored under oldKey, and returns the key of newRow. */
     byte[] updateRow(byte[] oldKey, @Nullable Object[] oldRow, @Nullable Object[] newRow, Execution execution) {
         Frame row = completeRow(newRow, execution);
+        repairEntries(oldRow, execution);
         KeyValueTransaction transaction = execution.getTransaction();
         byte[] key = layout.hasKeyChanged(oldRow, newRow) ? layout.encodeNewKey(newRow, execution) : oldKey;
         boolean hasMoved = !Arrays.equals(key, oldKey);
@@ -213,6 +229,7 @@ public final class TableWriter {
     }
 
     void deleteRow(byte[] key, @Nullable Object[] row, Execution execution) {
+        repairEntries(row, execution);
         execution.getTransaction().delete(key);
         for (IndexLayout index : secondaryIndexes) {
             deleteEntry(index, index.createEntry(Frame.forRow(execution, row), key), execution.getTransaction());

@@ -89,9 +89,19 @@ final class AggregateFunctions {
             all.define("sum", type, type)
                     .aggregate(_ -> new Reduction((a, b) -> FloatFunctions.add(type, (Double) a, (Double) b)));
             all.define("avg", FLOAT8, type)
-                    .aggregate(_ -> new Reduction(
-                            (a, b) -> FloatFunctions.add(FLOAT8, (Double) a, (Double) b),
-                            (sum, count) -> (Double) sum / count));
+                    .aggregate(_ ->
+                            new Reduction(
+                                    (a, b) -> FloatFunctions.add(FLOAT8, (Double) a, (Double) b),
+                                    (sum, count) -> (Double) sum / count) {
+                                @Override
+                                public @Nullable Object getResult(FunctionContext context) {
+                                    Object mean = super.getResult(context);
+                                    // PostgreSQL's sum starts at +0.
+                                    return Double.valueOf(-0.0).equals(mean) && !context.usesOldBehavior("avg of -0")
+                                            ? (Object) 0.0
+                                            : mean;
+                                }
+                            });
             defineDispersions(all, type, FLOAT8);
         }
         BinaryOperator<Object> addIntervals = (a, b) -> Intervals.add((Interval) a, (Interval) b);
@@ -146,7 +156,7 @@ final class AggregateFunctions {
     }
 
     /** Combines the non-null values pairwise; the finisher also receives their count. */
-    private static final class Reduction implements Accumulator {
+    private static class Reduction implements Accumulator {
         private final BinaryOperator<Object> combiner;
         private final BiFunction<Object, Long, Object> finisher;
         private @Nullable Object state;

@@ -55,6 +55,7 @@ final class OperandParser {
 
     private Expression parseIndirection(SourcePosition position, Expression operand) {
         Expression result = operand;
+        boolean followsSlice = false;
         while (tokens.isAt("[") || tokens.isAt(".")) {
             tokens.addParentNode();
             if (tokens.accept(".")) {
@@ -66,10 +67,12 @@ final class OperandParser {
             tokens.expect("[");
             Expression lower = tokens.isAt(":") ? null : expressions.parseExpression();
             if (lower != null && tokens.accept("]")) {
-                result = new Expression.Subscript(result, lower);
+                result = new Expression.Subscript(result, lower, followsSlice);
             } else {
                 tokens.expect(":");
-                result = new Expression.Slice(result, lower, tokens.isAt("]") ? null : expressions.parseExpression());
+                result = new Expression.Slice(
+                        result, lower, tokens.isAt("]") ? null : expressions.parseExpression(), followsSlice);
+                followsSlice = true;
                 tokens.expect("]");
             }
         }

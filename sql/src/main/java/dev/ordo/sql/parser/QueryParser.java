@@ -127,14 +127,12 @@ final class QueryParser {
         String name = tokens.expectIdentifier();
         List<String> columnNames = tokens.parseOptionalIdentifierList();
         tokens.expect("as");
-        if (!tokens.accept("not", "materialized")) {
-            tokens.accept("materialized");
-        }
+        boolean isMaterialized = !tokens.accept("not", "materialized") && tokens.accept("materialized");
         tokens.expect("(");
         DmlStatement statement = parseDmlStatement();
         tokens.expect(")");
         tokens.rejectAny("WITH ... ", "search", "cycle");
-        return new WithClause.CommonTableExpression(name, columnNames, statement);
+        return new WithClause.CommonTableExpression(name, columnNames, statement, isMaterialized);
     }
 
     /** Parses a query's body and trailing clauses, and merges them with those of a parenthesized body. */

@@ -117,7 +117,8 @@ final class AccessPlanner {
             if (index.isReadable()
                     && !table.isClustered(index)
                     && !best.isSingleRow()
-                    && (!index.mayBeOutdated() || binder.usesOldBehavior("an index on the time zone MSK"))) {
+                    && (!index.mayBeOutdated(binder.catalog)
+                            || binder.usesOldBehavior("an index on the time zone MSK"))) {
                 IndexPath path = new IndexPath(binder, source, index, request);
                 if (path.isUsable()) {
                     Plan plan = path.createPlan(needsKey);

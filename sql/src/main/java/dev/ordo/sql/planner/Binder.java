@@ -75,6 +75,9 @@ final class Binder {
     /** The slots that hold the working tables of recursive queries. */
     final BitSet workingTableSlots = new BitSet();
 
+    /** Those of {@link #workingTableSlots} whose recursive term is being bound or planned. */
+    final BitSet activeWorkingTableSlots = new BitSet();
+
     final List<Subquery> subqueries = new ArrayList<>();
     final Map<Scalar, SemiJoin> semiJoins = new HashMap<>();
     final Set<View.Dependency> dependencies = new LinkedHashSet<>();
@@ -321,6 +324,14 @@ final class Binder {
     /** Returns whether the text being bound is the statement's own. */
     boolean isInStatementText() {
         return definitionNesting == 0;
+    }
+
+    /** Returns whether construct, which earlier releases accepted, is refused. A stored definition keeps its meaning. */
+    boolean refusesConstruct(String construct) {
+        return isInStatementText()
+                && nameRecorder == null
+                && (variables == null || !variables.isInStandardBody())
+                && !usesOldBehavior(construct);
     }
 
     void addDependency(int oid, int columnId) {

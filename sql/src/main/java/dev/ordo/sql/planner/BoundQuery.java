@@ -3,6 +3,7 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.CastContext;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -50,6 +51,21 @@ record BoundQuery(Source source, List<NamedValue> columns) {
         return new BoundQuery(
                 slots.isEmpty() ? source : new Source.Projection(source, slots, expressions),
                 withValues(values).columns);
+    }
+
+    /** As {@link #project}, for only the columns whose order of evaluation can be observed. */
+    BoundQuery projectSideEffects(Binder binder) {
+        BoundQuery projected = new BoundQuery(
+                        source,
+                        columns.stream()
+                                .filter(column -> EvaluationOrder.dependsOnOrder(column.value()))
+                                .toList())
+                .project(binder);
+        Iterator<NamedValue> computedColumns = projected.columns.iterator();
+        List<NamedValue> newColumns = new ArrayList<>(columns);
+        newColumns.replaceAll(
+                column -> EvaluationOrder.dependsOnOrder(column.value()) ? computedColumns.next() : column);
+        return new BoundQuery(projected.source, newColumns);
     }
 
     /** Returns a source that computes the columns into slots, cast to their types. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Binds one WITH clause. The first reference to a plain query is inlined, so that conditions reach its indexes; other
- * references share one result. A volatile, recursive or modifying statement is always shared.
+ * references share one result. A MATERIALIZED, volatile, recursive or modifying statement is always shared.
  */
 final class CommonTableBinder {
     private static final double WORKING_TABLE_ROW_COUNT = 10;
@@ -81,7 +81,10 @@ final class CommonTableBinder {
         binder.needsSnapshot |= isModifying;
         BoundQuery query =
                 isRecursive ? bindRecursive(expression, definitionScope) : bindStatement(expression, definitionScope);
-        if (isModifying || isRecursive || binder.volatileCount != volatileCount) {
+        if (isModifying
+                || isRecursive
+                || binder.volatileCount != volatileCount
+                || (expression.isMaterialized() && !binder.usesOldBehavior("MATERIALIZED"))) {
             CommonTable shared = share(expression.name(), query, isModifying);
             if (isModifying && query.columns().isEmpty()) {
                 return _ -> {
@@ -186,6 +189,7 @@ final class CommonTableBinder {
         BoundQuery initial = nameColumns(expression, binder.queries.bindQuery(union.left(), nonRecursiveScope));
         int workingTableSlot = binder.allocateSlots(1);
         binder.workingTableSlots.set(workingTableSlot);
+        binder.activeWorkingTableSlots.set(workingTableSlot);
         Set<FromItem.Relation> references = Sets.newIdentityHashSet();
         BoundQuery step = binder.queries.bindQuery(union.right(), define(nonRecursiveScope, name, item -> {
             if (!references.add(item)) {
@@ -194,6 +198,7 @@ final class CommonTableBinder {
             return scan(name, workingTableSlot, initial.columns(), WORKING_TABLE_ROW_COUNT, false);
         }));
         if (references.isEmpty()) {
+            binder.activeWorkingTableSlots.clear(workingTableSlot);
             return binder.queries.combine(union, initial, step);
         }
         if (references.size() > 1) {
@@ -236,6 +241,7 @@ final class CommonTableBinder {
                 types.toArray(new SqlType[0]),
                 workingTableSlot,
                 union.isAll());
+        binder.activeWorkingTableSlots.clear(workingTableSlot);
         BitSet recursionDependencies = Source.unite(initialSource.dependencies, stepSource.dependencies);
         recursionDependencies.clear(workingTableSlot);
         return new BoundQuery(

@@ -12,14 +12,17 @@ import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds binary operators and the constructs that are made of comparisons, on scalars and on rows. */
 final class ComparisonBinder {
     private static final Set<String> COMPARISON_OPERATORS = Set.of("=", "<>", "<", "<=", ">", ">=");
+    private static final String VOLATILE_OPERAND = "a volatile operand of BETWEEN or IN";
 
     private final ExpressionBinder expressions;
     private final Binder binder;
@@ -95,7 +98,7 @@ final class ComparisonBinder {
         Scalar low = expressions.bind(between.low());
         Scalar high = expressions.bind(between.high());
         requireSeparateLiterals(between.operand(), List.of(low, high));
-        return coercions.allowParameterCasts(() -> coercions.share(
+        return coercions.allowParameterCasts(() -> repeatOperand(
                 operand,
                 value -> between.symmetric()
                         ? Construct.createOr(List.of(createRange(value, low, high), createRange(value, high, low)))
@@ -140,12 +143,37 @@ final class ComparisonBinder {
         SqlType type = findListType(operand, values);
         if (type == null) {
             requireSeparateLiterals(list.operand(), values);
-            return coercions.share(
-                    operand,
-                    value -> Construct.createOr(values.stream()
-                            .map(element -> createBinary("=", value, element))
-                            .toList()));
+            return repeatOperand(operand, value -> compareWithEach(value, values));
         }
+        return compareWithArray(operand, values, type);
+    }
+
+    /** As {@link Coercions#share}, but each comparison evaluates a volatile operand again, as in PostgreSQL. */
+    private Scalar repeatOperand(Scalar operand, UnaryOperator<Scalar> bodyBuilder) {
+        return operand.isVolatile() && !binder.usesOldBehavior(VOLATILE_OPERAND)
+                ? bodyBuilder.apply(operand)
+                : coercions.share(operand, bodyBuilder);
+    }
+
+    /** Where it can be observed, the values that read no column are evaluated first and together, as in PostgreSQL. */
+    private Scalar compareWithEach(Scalar operand, List<Scalar> values) {
+        List<Scalar> otherValues = new ArrayList<>(values);
+        List<Scalar> arrayValues =
+                SourcePlanner.extract(otherValues, value -> value.getSlots().isEmpty());
+        SqlType type = arrayValues.size() > 1
+                        && (operand.isVolatile() || values.stream().anyMatch(Scalar::isVolatile))
+                ? findListType(operand, arrayValues)
+                : null;
+        List<Scalar> comparisons = new ArrayList<>();
+        if (type != null && !binder.usesOldBehavior(VOLATILE_OPERAND)) {
+            comparisons.add(compareWithArray(operand, arrayValues, type));
+        }
+        (comparisons.isEmpty() ? values : otherValues)
+                .forEach(value -> comparisons.add(createBinary("=", operand, value)));
+        return Construct.createOr(comparisons);
+    }
+
+    private Scalar compareWithArray(Scalar operand, List<Scalar> values, SqlType type) {
         return createQuantified(
                 "=", operand, coercions.createArray(type.arrayType(), coercions.coerceAll(values, type)), false);
     }

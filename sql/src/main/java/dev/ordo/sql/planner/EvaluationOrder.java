@@ -1,6 +1,13 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.executor.Call;
+import dev.ordo.sql.executor.Construct;
+import dev.ordo.sql.executor.Ordering;
+import dev.ordo.sql.executor.Quantified;
+import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Subquery;
 import dev.ordo.sql.function.Volatility;
@@ -9,11 +16,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Decides whether INSERT may evaluate a select list in the order of the table's columns. */
+/** Finds the expressions whose order of evaluation can be observed. */
 final class EvaluationOrder {
     /** The volatile functions that neither affect another call nor are affected by one. */
     private static final Set<String> INDEPENDENT_FUNCTIONS =
             Set.of("random", "gen_random_uuid", "uuid_generate_v4", "clock_timestamp");
+
+    private static final Set<String> SESSION_STATE_FUNCTIONS =
+            Set.of("nextval", "currval", "lastval", "setval", "current_setting", "set_config");
+
+    /** Unlike a division or a cast from text, these accept every value, apart from an overflow. */
+    private static final Set<String> CHEAP_FUNCTIONS = Set.of(
+            "= <> < <= > >= + - * || ~~ !~~ ~~* !~~* -> ->> @> <@ && ? lower upper length date_trunc".split(" ", -1));
 
     private EvaluationOrder() {}
 
@@ -31,7 +45,73 @@ final class EvaluationOrder {
                 && IntStream.range(0, expected.size()).allMatch(i -> expected.get(i) == actual.get(i));
     }
 
-    private static boolean dependsOnOrder(Scalar value) {
+    /** Returns whether another evaluation of value, or one at another time, can be observed. */
+    static boolean hasSideEffects(Scalar value) {
+        return value.isVolatile() && dependsOnOrder(value);
+    }
+
+    /** Moves the cheap conjuncts ahead of those with side effects, as PostgreSQL's ordering by cost does. */
+    static List<Scalar> orderConjuncts(List<Scalar> conjuncts, Binder binder) {
+        boolean isMisordered = binder.volatileCount > 0
+                && conjuncts.stream()
+                        .dropWhile(conjunct -> !hasSideEffects(conjunct))
+                        .anyMatch(EvaluationOrder::isCheap);
+        return isMisordered && !binder.usesOldBehavior("a condition with side effects before a cheaper one")
+                ? conjuncts.stream()
+                        .sorted(Comparator.comparing(conjunct -> !isCheap(conjunct)))
+                        .toList()
+                : conjuncts;
+    }
+
+    /** Makes an aggregate's volatile key read the value of the equal element of arguments, which it replaces. */
+    static Ordering shareSortKey(Ordering key, List<Scalar> arguments, Binder binder) {
+        if (!key.expression().isVolatile()
+                || arguments.stream().noneMatch(Scalar::isVolatile)
+                || binder.usesOldBehavior("a volatile sort key of an aggregate")) {
+            return key;
+        }
+        binder.dependsOnLiterals = true; // Equal literals would become different parameters.
+        int index = arguments.indexOf(key.expression());
+        if (index < 0) {
+            return key;
+        }
+        int stateIndex = binder.allocateState();
+        arguments.set(index, Construct.createStore(key.expression(), stateIndex));
+        return new Ordering(Construct.createLoad(key.expression(), stateIndex), key.isDescending(), key.isNullsFirst());
+    }
+
+    /** Returns whether value needs no routine or subquery, and no earlier conjunct as a guard against errors. */
+    private static boolean isCheap(Scalar value) {
+        boolean isNodeCheap = switch (value) {
+            case Subquery _ -> false;
+            case Call call ->
+                !(call.getFunction().body() instanceof RoutineBody)
+                        && (CHEAP_FUNCTIONS.contains(call.getName())
+                                || value.getSlots().isEmpty());
+            case Quantified test -> test.isMembershipTest();
+            case Scalar.Slot _ -> true;
+            case Construct _ ->
+                !Construct.hasKind(value, Construct.Kind.OTHER)
+                        || value.getOperands().stream()
+                                .allMatch(operand -> operand.getSlots().isEmpty()
+                                        || operand.getType().category()
+                                                == value.getType().category());
+            default -> value.getSlots().isEmpty();
+        };
+        return isNodeCheap
+                && !dependsOnOrder(value)
+                && value.getOperands().stream().allMatch(EvaluationOrder::isCheap);
+    }
+
+    /** Returns whether syntaxTree, which is not bound yet, may call a function that can observe a side effect. */
+    static boolean mayDependOnOrder(Object syntaxTree, Binder binder) {
+        return SyntaxTrees.findAll(syntaxTree, Expression.FunctionCall.class).stream()
+                .anyMatch(call -> SESSION_STATE_FUNCTIONS.contains(call.name().name())
+                        || binder.catalog.getRoutines(call.name(), binder.searchPath).stream()
+                                .anyMatch(routine -> routine.volatility() == Routine.Volatility.VOLATILE));
+    }
+
+    static boolean dependsOnOrder(Scalar value) {
         boolean isNodeDependent = value instanceof Call call
                 ? call.getName().equals("current_setting")
                         || (call.getFunction().definition().volatility() == Volatility.VOLATILE

@@ -69,9 +69,11 @@ final class ExpressionBinder {
         return switch (condition) {
             case null -> List.of();
             case Expression.And and ->
-                and.operands().stream()
-                        .flatMap(operand -> bindConjuncts(operand).stream())
-                        .toList();
+                EvaluationOrder.orderConjuncts(
+                        and.operands().stream()
+                                .flatMap(operand -> bindConjuncts(operand).stream())
+                                .toList(),
+                        binder);
             case Expression.QuantifiedSubquery test ->
                 List.of(new ComparisonBinder(this).bindQuantifiedSubquery(test, true));
             default -> Source.splitConjuncts(bindCondition(condition, clauseName));
@@ -129,7 +131,10 @@ final class ExpressionBinder {
             case Expression.QuantifiedArray test -> new ComparisonBinder(this).bindQuantifiedArray(test);
             case Expression.QuantifiedSubquery test -> new ComparisonBinder(this).bindQuantifiedSubquery(test, false);
             case Expression.Exists exists ->
-                new SubqueryBinder(this, SubqueryBinder.dropLimit(exists.query())).createExists();
+                new SubqueryBinder(
+                                this,
+                                SubqueryBinder.dropVolatileDistinct(SubqueryBinder.dropLimit(exists.query()), binder))
+                        .createExists();
             case Expression.ScalarSubquery subquery -> new SubqueryBinder(this, subquery.query()).createScalar();
             case Expression.ArraySubquery subquery -> new SubqueryBinder(this, subquery.query()).createArray();
             case Expression.ArrayConstructor array -> bindArray(array, null);
@@ -418,6 +423,7 @@ final class ExpressionBinder {
     }
 
     private Scalar bindSubscript(Expression.Subscript subscript) {
+        checkSingleDimension(subscript.followsSlice());
         Scalar operand = bind(subscript.operand());
         if (operand.getType().isSameAs(Types.NAME)) {
             // A name is an array of characters that starts at 0.
@@ -442,7 +448,15 @@ final class ExpressionBinder {
         return Construct.createSubscript(requireArray(operand), bindElementIndex(operand, subscript.index(), 0));
     }
 
+    private void checkSingleDimension(boolean followsSlice) {
+        if (followsSlice && binder.refusesConstruct("a subscript after a slice")) {
+            throw SqlException.unsupported("a slice of several dimensions")
+                    .withHint("To subscript a slice, put it in parentheses: (a[1:2])[1].");
+        }
+    }
+
     private Scalar bindSlice(Expression.Slice slice) {
+        checkSingleDimension(slice.followsSlice());
         Scalar array = requireArray(bind(slice.operand()));
         return Construct.createSlice(
                 array,

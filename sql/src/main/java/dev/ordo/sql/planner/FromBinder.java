@@ -14,6 +14,7 @@ import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Call;
@@ -377,6 +378,9 @@ final class FromBinder {
         }
         left = type == JoinType.RIGHT || type == JoinType.FULL ? makeNullable(left) : left;
         right = type == JoinType.LEFT || type == JoinType.FULL ? makeNullable(right) : right;
+        if (type != JoinType.INNER) {
+            binder.volatileSources.registerNullableSide(type == JoinType.RIGHT ? left.source : right.source);
+        }
         return joinSides(join, left, right);
     }
 
@@ -427,12 +431,13 @@ final class FromBinder {
             SqlType commonType = Coercions.findCommonType(values, "JOIN/USING");
             conditions.add(binder.coercions.createOperator("=", values.get(0), values.get(1)));
             List<Scalar> coerced = binder.coercions.coerceAll(values, commonType);
-            // A cast to numeric would lose the scale that the other side has.
+            // Equal values can differ, as 1 and 1.00 do. PostgreSQL prefers the side that needs no cast.
             boolean usesRight = type == JoinType.RIGHT
                     || (type == JoinType.INNER
-                            && commonType.kind() == TypeKind.NUMERIC
-                            && values.getFirst().getType().kind() != TypeKind.NUMERIC
-                            && !binder.usesOldBehavior("USING on an integer and a numeric"));
+                            && !KeyCodec.isLossless(commonType)
+                            && !values.getFirst().getType().equals(commonType)
+                            && values.getLast().getType().equals(commonType)
+                            && !binder.usesOldBehavior("USING on columns of different types"));
             mergedColumns.add(
                     type == JoinType.FULL
                             ? new NamedValue(name, Construct.createCoalesce(commonType, coerced))

@@ -213,11 +213,14 @@ final class FunctionBinder {
             }
         }
         Scalar filter = call.filter() == null ? null : expressions.bindCondition(call.filter(), "FILTER");
+        List<Scalar> arguments = new ArrayList<>(invocation.arguments);
+        List<Ordering> keys = new ArrayList<>(order);
+        keys.replaceAll(key -> EvaluationOrder.shareSortKey(key, arguments, binder));
         return new AggregateCall(
                 invocation.function,
-                invocation.arguments,
+                arguments,
                 call.isDistinct(),
-                order,
+                keys,
                 filter,
                 binder.createSlot(invocation.function.returnType(), name).getIndex());
     }
@@ -357,9 +360,7 @@ final class FunctionBinder {
                 .sorted(Comparator.comparing(each -> isExpanded(each, arguments.size(), argumentNames)))
                 .toList()) {
             boolean isExpanded = isExpanded(routine, arguments.size(), argumentNames);
-            List<SqlType> types = isExpanded
-                    ? expandParameterTypes(routine, arguments.size())
-                    : matchParameterTypes(routine, arguments.size(), argumentNames);
+            List<SqlType> types = findCallTypes(routine, arguments.size(), argumentNames);
             if (types != null
                     && !(isExpanded
                             && overloads.stream()
@@ -381,15 +382,43 @@ final class FunctionBinder {
             if (call.name().schema() != null) {
                 binder.catalog.getSchema(call.name().schema());
             }
-            return binder.environment
+            ResolvedFunction function = binder.environment
                     .getFunctions()
                     .resolveFunction(
                             lookupName, arguments.stream().map(Scalar::getType).toList(), overloads);
+            checkUnambiguous(function, arguments.size(), argumentNames);
+            return function;
         } catch (SqlException e) {
             throw binder.isInStatementText()
                     ? e.withPosition(call.name().position().toErrorPosition())
                     : e;
         }
+    }
+
+    /** Raises 42725 if another routine of function's schema takes the same types, through defaults or VARIADIC. */
+    private void checkUnambiguous(ResolvedFunction function, int argumentCount, List<String> argumentNames) {
+        if (!(function.body() instanceof RoutineBody body)) {
+            return;
+        }
+        Routine chosen = body.routine();
+        boolean isExpanded = isExpanded(chosen, argumentCount, argumentNames);
+        for (Routine other : routines) {
+            if (other.oid() != chosen.oid()
+                    && other.schemaOid() == chosen.schemaOid()
+                    && isExpanded(other, argumentCount, argumentNames) == isExpanded
+                    && function.definition().parameterTypes().equals(findCallTypes(other, argumentCount, argumentNames))
+                    && binder.refusesConstruct("a call that fits several routines")) {
+                throw Binder.createError(SqlState.AMBIGUOUS_FUNCTION, "function %s is not unique", call.name())
+                        .withHint("Several routines take these arguments. Pass more arguments, or drop one routine.");
+            }
+        }
+    }
+
+    /** Returns the type that routine takes for each argument, or null if it does not fit. */
+    private @Nullable List<SqlType> findCallTypes(Routine routine, int argumentCount, List<String> argumentNames) {
+        return isExpanded(routine, argumentCount, argumentNames)
+                ? expandParameterTypes(routine, argumentCount)
+                : matchParameterTypes(routine, argumentCount, argumentNames);
     }
 
     /** Returns the parameters of routine that a call has arguments for. A procedure takes its output parameters too. */

@@ -28,7 +28,9 @@ import dev.ordo.sql.executor.TableScan;
 import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -122,6 +124,7 @@ final class ModificationBinder {
             input = input.project(binder);
             values = bindRowValues(insert, columns, input);
         }
+        requireRowByRowEvaluation(values, input.source(), Arrays.asList(insert.returning(), insert.onConflict()));
         BoundQuery prepared = prepareInput(input.source(), values, new BitSet(), mayReadTarget);
         int readerCount = binder.getSnapshotReaderCount();
         Modifications.ConflictAction onConflict =
@@ -401,6 +404,7 @@ final class ModificationBinder {
         Map<Integer, Scalar> assignments = bindAssignments(update.assignments(), from.createScope(outerScope));
         TableTriggers.Selection triggers = selectTriggers(TriggerEvent.UPDATE, assignments.keySet());
         List<NamedValue> returning = bindReturning(update.returning(), from.createScope(outerScope));
+        requireRowByRowEvaluation(assignments.values(), source, update.returning());
         BoundQuery prepared = prepareInput(source, List.copyOf(assignments.values()), readWholeRow(), true);
         Plan plan = binder.planner.plan(prepared.source());
         return createResult(
@@ -579,6 +583,15 @@ final class ModificationBinder {
         return new BoundQuery(
                 new Source.Planned(plan.withOperator(buffer), projected.source(), List.of(), new BitSet()),
                 projected.columns());
+    }
+
+    /** Keeps {@link #prepareInput} from computing all rows first if laterClauses could observe that. */
+    private void requireRowByRowEvaluation(Collection<Scalar> values, Source source, Object laterClauses) {
+        binder.needsSnapshot |= (values.stream().anyMatch(EvaluationOrder::hasSideEffects)
+                        || binder.volatileSources.hasSideEffects(source))
+                && EvaluationOrder.mayDependOnOrder(laterClauses, binder)
+                && !source.equals(Source.Planned.SINGLE_ROW)
+                && !binder.usesOldBehavior("side effects that RETURNING or ON CONFLICT can observe");
     }
 
     private BoundQuery createResult(Plan input, Operator operator, BoundQuery prepared, List<NamedValue> returning) {

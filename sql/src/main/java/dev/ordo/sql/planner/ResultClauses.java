@@ -86,7 +86,7 @@ final class ResultClauses {
 
     /**
      * @param claimedKeySlots the key slots of the tables that are read with SKIP LOCKED
-     * @param lateSetCalls the set-returning calls that expand the rows after DISTINCT ON
+     * @param lateSetCalls the set-returning calls that expand the rows after ORDER BY and DISTINCT ON
      */
     BoundQuery apply(
             BoundQuery input,
@@ -112,6 +112,7 @@ final class ResultClauses {
                     Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
             lateSetCalls.forEach(call -> keptSlots.or(Source.collectSlots(call.arguments())));
             boolean isBounded = !isDistinctLast
+                    && lateSetCalls.isEmpty()
                     && claimedKeySlots.isEmpty()
                     && fetchCondition == null
                     && !limit.isVolatile()
@@ -128,7 +129,6 @@ final class ResultClauses {
             source = removeDuplicates(binder, source, distinctKeys);
         }
         if (!lateSetCalls.isEmpty()) {
-
             source = SelectBlock.expandSets(binder, source, lateSetCalls, binder.allocateSlots(1));
         }
         if (fetchCondition != null) {
@@ -149,6 +149,13 @@ final class ResultClauses {
                     binder.getReferencedOutputs(input.source()));
             source = new Source.Planned(plan.withOperator(claim), source, List.of(), new BitSet());
         }
+        BoundQuery result = new BoundQuery(source, input.columns());
+        if (query.offset() != null
+                && input.getValues().stream().anyMatch(EvaluationOrder::hasSideEffects)
+                && !binder.usesOldBehavior("side effects in the rows that OFFSET skips")) {
+            result = result.projectSideEffects(binder);
+            source = result.source();
+        }
         if (query.limit() != null || query.offset() != null) {
             Plan plan = binder.planner.plan(source);
             boolean isSingleRow = plan.isSingleRow() || limit.equals(new Scalar.Constant(Types.INT8, 1L));
@@ -157,7 +164,7 @@ final class ResultClauses {
                     new Operators.Limit(plan.operator(), limit, offset), rowCount, plan.cost(), false, isSingleRow);
             source = new Source.Planned(limited, source, List.of(limit, offset), new BitSet());
         }
-        return new BoundQuery(source, input.columns());
+        return new BoundQuery(source, result.columns());
     }
 
     static Source removeDuplicates(Binder binder, Source source, List<Scalar> keys) {

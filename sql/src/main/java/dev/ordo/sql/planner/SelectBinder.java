@@ -86,11 +86,15 @@ final class SelectBinder {
         }
         source = block.windows.computeWindows(source);
         block.windows.getVolatileKeySlots().forEach(this::replaceInTargets);
-        boolean expandsSetsLast = !select.distinctOn().isEmpty()
-                && !sortTargets.isEmpty()
+        boolean mayExpandSetsLast = !sortTargets.isEmpty()
                 && !block.readsSetCall(Source.concatenate(sortTargets, distinctTargets).stream()
                         .map(index -> targets.get(index).value())
                         .toList());
+        boolean expandsSetsLast = mayExpandSetsLast
+                && (!select.distinctOn().isEmpty()
+                        || (!select.isDistinct()
+                                && block.hasVolatileSetCall()
+                                && !binder.usesOldBehavior("a volatile set-returning call with ORDER BY")));
         if (!block.setCalls.isEmpty() && expandsSetsLast) {
             binder.denyReplayBefore(3, "DISTINCT ON with a set-returning function");
         }

@@ -5,6 +5,7 @@ import dev.ordo.sql.executor.AggregateCall;
 import dev.ordo.sql.executor.ProjectSet;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.function.ResolvedFunction;
+import dev.ordo.sql.function.Volatility;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -100,6 +101,12 @@ final class SelectBlock {
     boolean readsSetCall(List<Scalar> expressions) {
         return setCalls.stream()
                 .anyMatch(call -> Source.collectSlots(expressions).get(call.slot()));
+    }
+
+    boolean hasVolatileSetCall() {
+        return setCalls.stream()
+                .anyMatch(call -> call.function().definition().volatility() == Volatility.VOLATILE
+                        || call.arguments().stream().anyMatch(EvaluationOrder::hasSideEffects));
     }
 
     /** Expands input by calls. Those that take the result of another run in a later stage. */

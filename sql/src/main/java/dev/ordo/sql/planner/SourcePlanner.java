@@ -140,6 +140,10 @@ final class SourcePlanner {
             return direct;
         }
         BitSet outerSlots = Source.unite(source.dependencies, Source.collectSlots(Source.concatenate(local, keys)));
+        if (binder.volatileSources.isRecomputedByRecursion(source)
+                && !binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE)) {
+            outerSlots.or(binder.activeWorkingTableSlots);
+        }
         boolean isFirstUseDirect = !isJoinInner
                 && (!binder.volatileSources.isVolatile(source) || binder.usesOldBehavior(REPEATED_VOLATILE_SOURCE));
         HashLookup lookup = new HashLookup(
@@ -452,11 +456,13 @@ final class SourcePlanner {
 
     /**
      * Returns distinctRows, which computes slots from source. If source reads a modifying WITH query, that completes before
-     * the first row is returned, so that the consumer sees all of its changes.
+     * the first row is returned, so that the consumer sees all of its changes. So does a source whose columns have side effects.
      */
     Operator completeModifications(Operator distinctRows, Source source, int[] slots) {
-        return source.dependencies.intersects(binder.modifyingTableSlots)
-                        && !binder.usesOldBehavior("DISTINCT over a modifying WITH query")
+        return (source.dependencies.intersects(binder.modifyingTableSlots)
+                                && !binder.usesOldBehavior("DISTINCT over a modifying WITH query"))
+                        || (binder.volatileSources.hasSideEffects(source)
+                                && !binder.usesOldBehavior("DISTINCT over columns with side effects"))
                 ? new Sort(distinctRows, List.of(), slots, Sort.UNBOUNDED, Sort.UNBOUNDED, 0)
                 : distinctRows;
     }

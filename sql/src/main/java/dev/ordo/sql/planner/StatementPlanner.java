@@ -158,7 +158,8 @@ public final class StatementPlanner {
 
     private DmlPlan createPlan(BoundQuery untyped, boolean returnsRows, String tagPrefix) {
         BoundQuery query = untyped.resolveUnknowns(binder);
-        Operator root = binder.planner.plan(query.source()).operator();
+        Plan plan = binder.planner.plan(query.source());
+        Operator root = plan.operator();
         DmlPlan.Effect effect = binder.needsSnapshot
                         || (binder.callsVolatileRoutine && binder.tableScanCount + binder.stableCallCount > 0)
                 ? DmlPlan.Effect.INTERLEAVED_WRITE
@@ -173,6 +174,7 @@ public final class StatementPlanner {
                 tagPrefix,
                 effect,
                 binder.isModifying,
+                plan.isSingleRow(),
                 binder.getSlotCount(),
                 binder.getPlanDepth(),
                 List.copyOf(binder.subqueries),

@@ -48,6 +48,27 @@ final class SubqueryBinder {
                 : query;
     }
 
+    /** Removes a DISTINCT that cannot change whether query has a row, but would cause the side effects of its select list. */
+    static Query dropVolatileDistinct(Query query, Binder binder) {
+        if (!(query.body() instanceof Query.Select select)
+                || !select.isDistinct()
+                || query.offset() != null
+                || !EvaluationOrder.mayDependOnOrder(select.items(), binder)
+                || binder.usesOldBehavior("EXISTS of distinct rows with side effects")) {
+            return query;
+        }
+        Query.Select allRows = new Query.Select(
+                false,
+                List.of(),
+                select.items(),
+                select.from(),
+                select.where(),
+                select.groupBy(),
+                select.having(),
+                select.windows());
+        return new Query(query.with(), allRows, query.orderBy(), query.limit(), null, query.locking());
+    }
+
     Scalar createExists() {
         Scalar exists = create(Subquery.Kind.EXISTS, Types.BOOL, Sort.UNBOUNDED);
         if (query.source() instanceof Source.InnerJoin join && !isVolatile) {

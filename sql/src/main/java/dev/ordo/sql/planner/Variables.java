@@ -20,6 +20,11 @@ public interface Variables {
 
     Precedence getPrecedence();
 
+    /** Returns whether the statement is part of a RETURN or BEGIN ATOMIC body, whose names were bound at its creation. */
+    default boolean isInStandardBody() {
+        return false;
+    }
+
     /** Returns whether value is the array TG_ARGV, whose first subscript is 0. */
     default boolean isZeroBased(Scalar value) {
         return false;

@@ -17,6 +17,8 @@ final class VolatileSources {
     /** The function calls, and the volatile sources whose rows depend on each other, as under LIMIT or a window. */
     private final Set<Source> indivisibleSources = Sets.newIdentityHashSet();
 
+    private final Set<Source> nullableSides = Sets.newIdentityHashSet();
+
     VolatileSources(Binder binder) {
         this.binder = binder;
     }
@@ -53,6 +55,24 @@ final class VolatileSources {
                 part -> indivisibleSources.contains(part)
                         || (part instanceof Source.Projection projection
                                 && projection.expressions.stream().anyMatch(Scalar::isVolatile)));
+    }
+
+    /** Returns whether source computes a column that {@link EvaluationOrder#hasSideEffects}. */
+    boolean hasSideEffects(Source source) {
+        return contains(
+                source,
+                part -> part instanceof Source.Projection projection
+                        && projection.expressions.stream().anyMatch(EvaluationOrder::hasSideEffects));
+    }
+
+    /** Registers source as the side that an outer join extends with nulls. */
+    void registerNullableSide(Source source) {
+        nullableSides.add(source);
+    }
+
+    /** Returns whether each iteration of the recursion being bound computes source again. PostgreSQL keeps a nullable side. */
+    boolean isRecomputedByRecursion(Source source) {
+        return !binder.activeWorkingTableSlots.isEmpty() && hasVolatileItem(source) && !nullableSides.contains(source);
     }
 
     /** Returns whether anything in source is volatile, even a condition. */

@@ -31,6 +31,8 @@ final class Activation {
         }
     }
 
+    private record HeldRows(QueryRows rows, MemoryAccount memory) {}
+
     final Execution execution;
     final SqlType resultType;
     final RowVariables rowVariables;
@@ -52,7 +54,7 @@ final class Activation {
 
     private final Compilation compilation;
     private final List<Variable> outputs;
-    private final Deque<MemoryAccount> heldRows = new ArrayDeque<>(0);
+    private final Deque<HeldRows> heldRows = new ArrayDeque<>(0);
 
     /** Replaced, not modified, so that an exception block can keep the list with which it started. */
     private List<OpenCursor> cursors = List.of();
@@ -123,8 +125,8 @@ final class Activation {
 
     /** Charges the rows that a loop iterates over, until {@link #releaseRows}. */
     void holdRows(QueryRows rows) {
-        heldRows.push(new MemoryAccount(execution));
-        rows.rows().forEach(heldRows.getFirst()::addRow);
+        heldRows.push(new HeldRows(rows, new MemoryAccount(execution)));
+        rows.rows().forEach(heldRows.getFirst().memory::addRow);
     }
 
     int getHeldCount() {
@@ -134,7 +136,19 @@ final class Activation {
     /** Releases all but the first heldCount sets of rows. */
     void releaseRows(int heldCount) {
         while (heldRows.size() > heldCount) {
-            heldRows.pop().release();
+            HeldRows held = heldRows.pop();
+            held.rows.closeQuery();
+            held.memory.release();
+        }
+    }
+
+    /** Runs body, and then closes the queries that its loops and cursors have left open. */
+    Step.@Nullable Jump runBody(Step body) {
+        try {
+            return body.run(this);
+        } finally {
+            heldRows.forEach(held -> held.rows.closeQuery());
+            cursors.forEach(cursor -> cursor.rows.closeQuery());
         }
     }
 
@@ -171,7 +185,10 @@ final class Activation {
 
     /** Closes the cursors that are not isRetained. */
     void retainCursors(Predicate<OpenCursor> isRetained) {
-        cursors.stream().filter(isRetained.negate()).forEach(cursor -> cursor.memory.release());
+        cursors.stream().filter(isRetained.negate()).forEach(cursor -> {
+            cursor.rows.closeQuery();
+            cursor.memory.release();
+        });
         cursors = cursors.stream().filter(isRetained).toList();
     }
 }

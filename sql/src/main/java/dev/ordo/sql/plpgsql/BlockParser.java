@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles the blocks and control structures of PL/pgSQL. */
 final class BlockParser {
+    /** The rows that PostgreSQL computes at a time for a FOR loop in a function. */
+    private static final int FIRST_PREFETCH_COUNT = 10;
+
+    private static final int PREFETCH_COUNT = 50;
+
     /** An enclosing block or loop. */
     private record Label(@Nullable String name, boolean isLoop) {}
 
@@ -295,7 +300,7 @@ final class BlockParser {
         if (tokens.accept("in") && cursors.isAtCursor()) {
             CommandParser.RowSource query = cursors.parseQuery(cursors.parseCursor());
             return createQueryLoop(
-                    List.of(new Target(compilation.declare(name, label, Types.RECORD), null, List.of())), query);
+                    List.of(new Target(compilation.declare(name, label, Types.RECORD), null, List.of())), query, false);
         }
         tokens.rewind(mark);
         return parseQueryLoop();
@@ -334,18 +339,30 @@ final class BlockParser {
     private LoopHeader parseQueryLoop() {
         List<Target> targets = tokens.parseList(fragments::parseTarget);
         tokens.expect("in");
-        return createQueryLoop(targets, commands.parseRowSource("loop"));
+        return createQueryLoop(
+                targets,
+                commands.parseRowSource("loop"),
+                compilation.routine != null && !compilation.routine.isProcedure());
     }
 
-    private static LoopHeader createQueryLoop(List<Target> targets, CommandParser.RowSource query) {
+    private static LoopHeader createQueryLoop(List<Target> targets, CommandParser.RowSource query, boolean prefetches) {
         return activation -> {
-            QueryRows result = query.run(activation, Long.MAX_VALUE);
+            QueryRows result = query.run(activation, QueryRows.ON_DEMAND);
             activation.holdRows(result);
-            if (result.rows().isEmpty()) {
-                Target.assignRow(targets, result.getRow(0), activation);
-            }
-            return iterate(
-                    result.rows().size(), index -> Target.assignRow(targets, result.getRow((int) index), activation));
+            return new BooleanSupplier() {
+                private int index;
+
+                @Override
+                public boolean getAsBoolean() {
+                    TypedValue row = result.fetchRow(
+                            index, !prefetches ? 1 : index == 0 ? FIRST_PREFETCH_COUNT : PREFETCH_COUNT);
+                    if (row != null || index == 0) {
+                        Target.assignRow(targets, row != null ? row : result.getRow(0), activation);
+                    }
+                    index++;
+                    return row != null;
+                }
+            };
         };
     }
 

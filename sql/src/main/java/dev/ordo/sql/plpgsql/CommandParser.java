@@ -121,6 +121,7 @@ final class CommandParser {
             QueryRows result = query.run(activation, Long.MAX_VALUE);
             result.requireColumns(SqlState.SYNTAX_ERROR, "the query of RETURN QUERY returns no rows");
             for (@Nullable Object[] row : result.rows()) {
+                result.checkExactConversion(row, activation.resultType, activation.execution);
                 activation.addResult(result.convertRow(row, activation.resultType, activation.execution));
             }
             activation.rowCount = result.rows().size();
@@ -165,7 +166,10 @@ final class CommandParser {
             Object[] parameters =
                     values.stream().<@Nullable Object>map(TypedValue::value).toArray();
             QueryRows result = new QueryRows(null, List.of(), 0);
-            for (ParsedStatement parsed : Parser.parseScript(text)) {
+            List<ParsedStatement> statements = Parser.parseScript(text);
+            long keptRowCount =
+                    statements.size() > 1 && maxRowCount == QueryRows.ON_DEMAND ? Long.MAX_VALUE : maxRowCount;
+            for (ParsedStatement parsed : statements) {
                 if (parsed.parameterCount() > parameters.length) {
                     throw new SqlException(
                             SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
@@ -177,7 +181,7 @@ final class CommandParser {
                                 values.stream().map(TypedValue::type).toList(),
                                 execution);
                 result = QueryRows.collect(
-                        plan, QueryRows.createRowType(plan), parameters, maxRowCount, true, execution);
+                        plan, QueryRows.createRowType(plan), parameters, keptRowCount, true, execution);
             }
             return result;
         };

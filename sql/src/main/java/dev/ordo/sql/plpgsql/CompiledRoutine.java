@@ -83,7 +83,7 @@ public final class CompiledRoutine {
                     compilation, text, text.length(), () -> new BlockParser(compilation, text).parseBody(), _ -> 0);
             execution.<Step.@Nullable Jump>runNested(
                     CALL_DEPTH + compilation.getNestingDepth(),
-                    () -> block.run(new Activation(compilation, List.of(), Types.VOID, execution)));
+                    () -> new Activation(compilation, List.of(), Types.VOID, execution).runBody(block));
         } catch (SqlException e) {
             throw addContext(e, "inline code block");
         }
@@ -147,7 +147,7 @@ public final class CompiledRoutine {
         for (int i = 0; i < arguments.length; i++) {
             activation.setValue(inputs.get(i), arguments[i]);
         }
-        Step.Jump jump = body.run(activation);
+        Step.Jump jump = activation.runBody(body);
         if (routine.returnsSet()) {
             return activation.results;
         }

@@ -75,7 +75,7 @@ final class CursorStatements {
             });
         }
         CommandParser.RowSource query = parseQuery(cursor);
-        return Step.of(activation -> activation.openCursor(cursor, query.run(activation, Long.MAX_VALUE)));
+        return Step.of(activation -> activation.openCursor(cursor, query.run(activation, QueryRows.ON_DEMAND)));
     }
 
     private Step parseFetch(boolean hasTargets) {
@@ -94,9 +94,10 @@ final class CursorStatements {
         List<Target> targets = hasTargets ? tokens.parseList(fragments::parseTarget) : List.of();
         return Step.of(activation -> {
             Activation.OpenCursor open = getOpenCursor(cursor, activation);
-            boolean isFound = open.nextIndex < open.rows.rows().size();
+            TypedValue row = open.rows.fetchRow(open.nextIndex, 1);
+            boolean isFound = row != null;
             if (hasTargets) {
-                Target.assignRow(targets, open.rows.getRow(open.nextIndex), activation);
+                Target.assignRow(targets, row != null ? row : open.rows.getRow(open.nextIndex), activation);
             }
             activation.rowCount = isFound ? 1 : 0;
             open.nextIndex += isFound ? 1 : 0;

@@ -122,6 +122,11 @@ final class EmbeddedSql {
         }
 
         @Override
+        public boolean isInStandardBody() {
+            return compilation.routine != null && compilation.routine.hasStandardBody();
+        }
+
+        @Override
         public Precedence getPrecedence() {
             return compilation.precedence;
         }

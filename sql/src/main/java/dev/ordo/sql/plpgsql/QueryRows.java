@@ -7,6 +7,7 @@ import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.IncrementalQuery;
 import dev.ordo.sql.executor.MemoryAccount;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.type.SqlType;
@@ -20,8 +21,20 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a statement in a routine.
  *
  * @param rowType the record type of a row, or null if the statement has no result set
+ * @param openQuery computes the rows when they are fetched; if null, rows has them
  */
-record QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long rowCount) {
+record QueryRows(
+        @Nullable SqlType rowType,
+        List<@Nullable Object[]> rows,
+        long rowCount,
+        @Nullable IncrementalQuery openQuery) {
+    /** The maxRowCount of a caller that uses {@link #fetchRow} and then {@link #closeQuery}. */
+    static final long ON_DEMAND = Long.MAX_VALUE - 1;
+
+    QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long rowCount) {
+        this(rowType, rows, rowCount, null);
+    }
+
     static @Nullable SqlType createRowType(StatementPlan plan) {
         List<ResultColumn> columns = plan.getColumns();
         return columns == null
@@ -39,6 +52,13 @@ record QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long 
             long maxRowCount,
             boolean readsAllRows,
             Execution execution) {
+        boolean mayStopEarly = maxRowCount == ON_DEMAND || (maxRowCount != Long.MAX_VALUE && !readsAllRows);
+        IncrementalQuery query = mayStopEarly ? plan.openIncrementally(parameters, execution) : null;
+        if (query != null) {
+            return maxRowCount == ON_DEMAND
+                    ? new QueryRows(rowType, List.of(), 0, query)
+                    : collectFirstRows(query, rowType, maxRowCount, execution);
+        }
         return execution.runNested(1, () -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
             MemoryAccount memory = new MemoryAccount(execution);
@@ -55,6 +75,39 @@ record QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long 
                 return new QueryRows(rowType, rows, result.getRowCount());
             }
         });
+    }
+
+    private static QueryRows collectFirstRows(
+            IncrementalQuery query, @Nullable SqlType rowType, long maxRowCount, Execution execution) {
+        return execution.runNested(0, () -> {
+            try (query) {
+                List<@Nullable Object[]> rows = new ArrayList<>();
+                while (rows.size() < maxRowCount) {
+                    @Nullable Object[] row = query.fetchRow(1);
+                    if (row == null) {
+                        break;
+                    }
+                    rows.add(row);
+                }
+                return new QueryRows(rowType, rows, rows.size());
+            }
+        });
+    }
+
+    /** Returns the row at index, which must follow the previously fetched one, or null if there is no such row. */
+    @Nullable
+    TypedValue fetchRow(int index, int prefetchCount) {
+        if (openQuery == null) {
+            return index < rows.size() ? getRow(index) : null;
+        }
+        @Nullable Object[] row = openQuery.fetchRow(prefetchCount);
+        return row == null ? null : new TypedValue(requireNonNull(rowType), Arrays.asList(row));
+    }
+
+    void closeQuery() {
+        if (openQuery != null) {
+            openQuery.close();
+        }
     }
 
     /** Returns the row type, or raises an error with state and message if the statement has no result set. */
@@ -91,5 +144,21 @@ record QueryRows(@Nullable SqlType rowType, List<@Nullable Object[]> rows, long 
                     SqlState.DATATYPE_MISMATCH, "structure of query does not match function result type");
         }
         return value.convertResult(resultType, execution);
+    }
+
+    /** Raises 42804 if {@link #convertRow} would round a number or a time. PostgreSQL's RETURN QUERY converts nothing. */
+    void checkExactConversion(@Nullable Object[] row, SqlType resultType, Execution execution) {
+        List<SqlType.Field> targets = resultType.fields();
+        for (int i = 0; i < Math.min(row.length, Math.max(1, targets.size())); i++) {
+            SqlType source = requireNonNull(rowType).fields().get(i).type();
+            SqlType target = targets.isEmpty() ? resultType : targets.get(i).type();
+            if (new TypedValue(source, row[i]).isRoundedBy(target, execution)
+                    && !execution.usesOldBehavior("RETURN QUERY of a value that its result type rounds")) {
+                throw new SqlException(
+                                SqlState.DATATYPE_MISMATCH, "structure of query does not match function result type")
+                        .withDetail("Returned type %s does not match expected type %s in column %d."
+                                .formatted(source.displayName(), target.displayName(), i + 1));
+            }
+        }
     }
 }

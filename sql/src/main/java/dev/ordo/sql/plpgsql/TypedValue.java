@@ -11,6 +11,7 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,22 @@ record TypedValue(SqlType type, @Nullable Object value) {
         return cast != null
                 ? cast.apply(value, execution)
                 : TextFormat.parse(target, TextFormat.format(type, value, execution), execution);
+    }
+
+    /** Returns whether this is a number or a time that has another value after a cast to target and back. */
+    boolean isRoundedBy(SqlType target, Execution execution) {
+        if (value == null
+                || type.equals(target)
+                || type.category() != target.category()
+                || (type.category() != 'N' && type.category() != 'D')
+                || target.kind() == TypeKind.FLOAT
+                || (execution.isReplay() && execution.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION)) {
+            return false;
+        }
+        Object converted = convert(target, execution);
+        Cast inverse = Casts.find(target, type, CastContext.ASSIGNMENT);
+        return converted != null
+                && (inverse == null || Values.compare(type, value, inverse.apply(converted, execution)) != 0);
     }
 
     /** Returns a field of this record, or null if there is no such field. */

@@ -156,7 +156,7 @@ public final class Numerics {
     }
 
     /** Returns the shortest text that parses to {@code value}. */
-    static String formatFloat(SqlType type, double value) {
+    static String formatFloat(SqlType type, double value, int extraDigitCount) {
         if (!Double.isFinite(value)) {
             return Double.toString(value);
         }
@@ -164,13 +164,28 @@ public final class Numerics {
             return 1 / value < 0 ? "-0" : "0";
         }
         boolean isReal = type.length() == 4;
+        int digitCount = getFloatDigitCount(type);
+        if (extraDigitCount <= 0) {
+            int precision = Math.max(1, digitCount + extraDigitCount);
+            return formatDecimal(new BigDecimal(value, new MathContext(precision, RoundingMode.HALF_EVEN)), precision);
+        }
         String shortest = isReal ? Float.toString((float) value) : Double.toString(value);
         if (Math.abs(value) < (isReal ? 999_999 : 1e7) && shortest.indexOf('E') < 0) {
             return shortest.endsWith(".0") ? shortest.substring(0, shortest.length() - 2) : shortest;
         }
-        BigDecimal decimal = new BigDecimal(shortest).stripTrailingZeros();
+        return formatDecimal(new BigDecimal(shortest), digitCount);
+    }
+
+    /** Returns the number of decimal digits that every value of the float type preserves. */
+    public static int getFloatDigitCount(SqlType type) {
+        return type.length() == 4 ? 6 : 15;
+    }
+
+    /** Formats value, in scientific notation if it has more than maxIntegerDigits. */
+    private static String formatDecimal(BigDecimal value, int maxIntegerDigits) {
+        BigDecimal decimal = value.stripTrailingZeros();
         int exponent = decimal.precision() - decimal.scale() - 1;
-        if (exponent >= -4 && exponent < (isReal ? 6 : 15)) {
+        if (exponent >= -4 && exponent < maxIntegerDigits) {
             return decimal.toPlainString();
         }
         StringBuilder out =

@@ -33,7 +33,7 @@ public final class TextFormat {
             case INTEGER, UUID -> value.toString();
             case BOOLEAN -> (Boolean) value ? "t" : "f";
             case OBJECT_ID -> formatObjectId(type, (Long) value, context);
-            case FLOAT -> Numerics.formatFloat(type, (Double) value);
+            case FLOAT -> Numerics.formatFloat(type, (Double) value, context.getExtraFloatDigits());
             case NUMERIC -> ((BigDecimal) value).toPlainString();
             case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
             case DATE -> DateTimeFormat.formatDate((Long) value);

@@ -21,6 +21,11 @@ public interface ValueContext {
         return DateOrder.MDY;
     }
 
+    /** Returns {@code extra_float_digits} where results are sent to a client. Below 1, floats are rounded. */
+    default int getExtraFloatDigits() {
+        return 1;
+    }
+
     /** Returns {@code now()} as a timestamptz value; see {@link DateTimes#fromInstant}. */
     long getTransactionTimestamp();
 

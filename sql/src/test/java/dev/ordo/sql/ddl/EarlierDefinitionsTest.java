@@ -1,6 +1,7 @@
 package dev.ordo.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
@@ -14,6 +15,8 @@ import dev.ordo.sql.parser.Parser;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Definitions as release 0.1.0 has stored them. */
 class EarlierDefinitionsTest {
@@ -52,8 +55,7 @@ class EarlierDefinitionsTest {
         List<String> insertedIds =
                 database.query("INSERT INTO trips SELECT 2, departs_at FROM trips ON CONFLICT DO NOTHING RETURNING id");
 
-        ExpectedFailure.assertStillFails(
-                "Expecting empty", () -> assertThat(insertedIds).isEmpty());
+        assertThat(insertedIds).isEmpty();
     }
 
     @Test
@@ -64,5 +66,84 @@ class EarlierDefinitionsTest {
         assertThat(database.query(query)).containsExactly("1");
         database.execute("CREATE INDEX rebuilt ON trips ((" + LOCAL_TIME + "))");
         assertThat(database.query("EXPLAIN " + query)).anyMatch(line -> line.contains("rebuilt"));
+    }
+
+    /** Creates two trips whose entries in a unique index on keyText have the offset UTC+3, and are an hour apart. */
+    private void createOutdatedIndex(String keyText) {
+        database.executeScript("""
+                CREATE FUNCTION convert_time(t timestamptz, z text) RETURNS timestamp IMMUTABLE LANGUAGE sql AS 'SELECT t AT TIME ZONE z';
+                CREATE FUNCTION get_local_time(t timestamptz, z text) RETURNS timestamp IMMUTABLE LANGUAGE sql AS 'SELECT convert_time(t, z)';
+                CREATE TABLE trips (id int PRIMARY KEY, departs_at timestamptz, zone_name text DEFAULT 'MSK');
+                CREATE UNIQUE INDEX ON trips ((departs_at AT TIME ZONE 'UTC-3'));
+                INSERT INTO trips VALUES (1, '2013-06-01 12:00+00'), (2, '2013-06-01 13:00+00')""");
+        editObject(
+                Table.class,
+                table -> table.mapExpressions(expression ->
+                        expression.text().contains("UTC-3") ? Parser.parseExpression(keyText) : expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {LOCAL_TIME, "departs_at AT TIME ZONE zone_name", "public.get_local_time(departs_at, zone_name)"})
+    void outdatedIndexGivesCorrectRowsAndConflicts(String keyText) {
+        createOutdatedIndex(keyText);
+        assertThat(database.query("SELECT id FROM trips WHERE " + keyText + " = '2013-06-01 16:00'"))
+                .containsExactly("1");
+        assertThatThrownBy(() -> database.execute("INSERT INTO trips VALUES (3, '2013-06-01 13:00+00')"))
+                .hasMessageContaining("duplicate key");
+        database.executeScript("""
+                DELETE FROM trips WHERE id = 1;
+                INSERT INTO trips VALUES (4, '2013-06-01 11:00+00'), (5, '2013-06-01 12:00+00')""");
+        assertThatThrownBy(() -> database.execute("UPDATE trips SET departs_at = '2013-06-01 13:00+00' WHERE id = 4"))
+                .hasMessageContaining("duplicate key");
+    }
+
+    @Test
+    void recentTimeDoesNotScanTheTableOfAnOutdatedIndex() {
+        createOutdatedIndex(LOCAL_TIME);
+        database.execute("INSERT INTO trips SELECT i, to_timestamp(1800000000 + i) FROM generate_series(10, 500) i");
+        database.execute("INSERT INTO trips VALUES (3, '2026-06-01 13:00+00')");
+        assertThat(database.getChargedRowCount()).isLessThan(10);
+    }
+
+    /** Creates a function as {@code RETURN md5(secret)} was stored, and a role that may create functions. */
+    private void createUnmarkedBody() {
+        database.executeScript("""
+                CREATE FUNCTION mask(secret varchar) RETURNS text LANGUAGE sql AS 'SELECT md5(secret)';
+                CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; CREATE SCHEMA extra AUTHORIZATION clerk;
+                SET ROLE clerk""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE FUNCTION md5(varchar) RETURNS text RETURN 'captured'",
+                "CREATE FUNCTION spare(varchar) RETURNS text RETURN 'captured'; ALTER FUNCTION spare RENAME TO md5",
+                "CREATE FUNCTION extra.md5(varchar) RETURNS text RETURN 'captured'; ALTER FUNCTION extra.md5 SET SCHEMA public"
+            })
+    void otherRoleCannotCaptureACallInAnUnmarkedBody(String script) {
+        createUnmarkedBody();
+        database.execute("CREATE FUNCTION md5(int) RETURNS text RETURN 'unrelated'");
+        assertThatThrownBy(() -> database.executeScript(script)).hasMessageContaining("would denote another function");
+    }
+
+    @Test
+    void unmarkedBodyIgnoresTheSearchPathOfItsCaller() {
+        createUnmarkedBody();
+        database.executeScript(
+                "CREATE FUNCTION extra.md5(varchar) RETURNS text RETURN 'captured'; SET search_path = extra, public");
+        List<String> results = database.query("SELECT mask('a')");
+        ExpectedFailure.assertStillFails(
+                "not to contain", () -> assertThat(results).doesNotContain("captured"));
+    }
+
+    @Test
+    void onlyAStoredDefinitionSubscriptsASliceWithoutParentheses() {
+        String query = "SELECT (ARRAY[5, 6, 7])[2:3][1] AS seat";
+        assertThatThrownBy(() -> database.execute(query)).hasMessageContaining("a slice of several dimensions");
+        database.execute("CREATE VIEW seats AS SELECT ((ARRAY[5, 6, 7])[2:3])[1] AS seat");
+        assertThat(database.query("SELECT * FROM seats")).containsExactly("6");
+        editObject(View.class, view -> view.withQueryText(query));
+        assertThat(database.query("SELECT * FROM seats")).containsExactly("6");
     }
 }
