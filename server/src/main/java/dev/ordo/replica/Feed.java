@@ -143,7 +143,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         }
     }
 
-    private void receiveMessages(FeedChannel channel) throws IOException {
+    void receiveMessages(FeedChannel channel) throws IOException {
         while (true) {
             FeedMessage message = channel.receive(TIMEOUT);
             if (message instanceof FeedMessage.Report report) {

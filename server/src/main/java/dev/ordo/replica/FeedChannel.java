@@ -19,11 +19,13 @@ record FeedChannel(BulkChannel channel) implements AutoCloseable {
         offerFrame(FeedCodec.encodeMessage(message));
     }
 
-    void offerFrame(byte[] frame) {
+    /** Never blocks. Returns false if the connection is closed or its buffer is full. */
+    boolean offerFrame(byte[] frame) {
         try {
             channel.send(frame, Duration.ZERO);
+            return true;
         } catch (IOException _) {
-            // Payloads and reports may be lost, and the receiving thread notices a failed connection.
+            return false; // The receiving thread notices a failed connection.
         }
     }
 

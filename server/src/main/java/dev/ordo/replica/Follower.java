@@ -165,6 +165,7 @@ public final class Follower implements AutoCloseable {
     /** Waits while the pipeline is full. That time does not count as the upstream's silence. */
     private void receiveEntries(FeedMessage.Entries message) {
         for (List<Entry> entries = message.entries(); !isClosed; entries = List.of()) {
+            link.sendUnsentPayloads();
             if (message.isCurrent()) {
                 link.markHealthy();
             }

@@ -16,6 +16,8 @@ public final class UpstreamLink {
     /** For how many failure timeouts a forwarded payload is kept. Its origin has given it up by then. */
     private static final int FORWARDING_TIMEOUTS = 10;
 
+    private record UnsentPayload(byte[] frame, long queuedNanos) {}
+
     private final int preferredId;
     private final long failureTimeoutNanos;
 
@@ -24,6 +26,9 @@ public final class UpstreamLink {
 
     /** The same for the replicas that follow this one, oldest first, each with the time of its arrival. */
     private final SequencedMap<ByteBuffer, Long> forwardedPayloads = new LinkedHashMap<>();
+
+    /** The payloads of both kinds that wait for room in the buffer of {@link #channel}, in their order. */
+    private final Deque<UnsentPayload> unsentPayloads = new ArrayDeque<>();
 
     private volatile @Nullable FeedChannel channel;
     private volatile long lastHealthyNanos;
@@ -73,7 +78,8 @@ public final class UpstreamLink {
         if (previous != null) {
             previous.close();
         }
-        pendingPayloads.forEach(payload -> candidate.offer(new FeedMessage.Submit(payload)));
+        unsentPayloads.clear();
+        pendingPayloads.forEach(this::sendPayload);
         expireForwardedPayloads();
         forwardedPayloads.keySet().forEach(payload -> sendPayload(payload.array()));
         return true;
@@ -82,6 +88,7 @@ public final class UpstreamLink {
     synchronized void removeChannel(FeedChannel failed) {
         if (isUpstream(failed)) {
             channel = null;
+            unsentPayloads.clear();
         }
     }
 
@@ -120,14 +127,33 @@ public final class UpstreamLink {
 
     private void expireForwardedPayloads() {
         while (!forwardedPayloads.isEmpty()
-                && System.nanoTime() - forwardedPayloads.firstEntry().getValue()
-                        > FORWARDING_TIMEOUTS * failureTimeoutNanos) {
+                && hasExpired(forwardedPayloads.firstEntry().getValue())) {
             forwardedPayloads.pollFirstEntry();
         }
     }
 
     private void sendPayload(byte[] payload) {
-        sendFrame(FeedCodec.encodeMessage(new FeedMessage.Submit(payload)));
+        if (channel != null) {
+            unsentPayloads.add(
+                    new UnsentPayload(FeedCodec.encodeMessage(new FeedMessage.Submit(payload)), System.nanoTime()));
+            sendUnsentPayloads();
+        }
+    }
+
+    /** Sends the waiting payloads as far as the connection's buffer has room, and drops those that are given up. */
+    synchronized void sendUnsentPayloads() {
+        FeedChannel current = channel;
+        while (current != null && !unsentPayloads.isEmpty()) {
+            UnsentPayload first = unsentPayloads.element();
+            if (!hasExpired(first.queuedNanos()) && !current.offerFrame(first.frame())) {
+                return;
+            }
+            unsentPayloads.remove();
+        }
+    }
+
+    private boolean hasExpired(long arrivalNanos) {
+        return System.nanoTime() - arrivalNanos > FORWARDING_TIMEOUTS * failureTimeoutNanos;
     }
 
     /** Sends an encoded message, or drops it if there is no upstream. */

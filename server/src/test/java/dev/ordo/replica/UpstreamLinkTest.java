@@ -3,7 +3,6 @@ package dev.ordo.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.transport.BulkChannel;
 import java.io.IOException;
 import java.time.Duration;
@@ -62,8 +61,6 @@ class UpstreamLinkTest {
         isFull.set(false);
         link.submitOwnPayload(new byte[] {2});
 
-        ExpectedFailure.assertStillFails(
-                "payloadIds=[2]",
-                () -> assertThat(payloadIds).as("payloadIds=%s", payloadIds).containsExactly(1, 2));
+        assertThat(payloadIds).as("payloadIds=%s", payloadIds).containsExactly(1, 2);
     }
 }
