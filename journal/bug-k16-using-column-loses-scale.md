@@ -8,7 +8,8 @@ Symptom: an inner join of the integer 1 and the numeric 1.00 gave 1, where Postg
 
 Cause: the merged column always had the left value.
 
-Fix: it has the numeric side's value.
+Fix: as in PostgreSQL, it has the right value if only that needs no cast. A first fix ignored that dropping a type's
+modifier is a cast too; `side_effects.sql` has those cases.
 
 Cost: below cluster version 4, such a statement is not replayed.
 

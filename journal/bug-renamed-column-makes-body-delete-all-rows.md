@@ -11,7 +11,6 @@ Cause: the columns of a statement's target were not rewritten, and ALTER TABLE w
 Fix: `StatementRewriter` renames them and writes parameters as `$n`. Any other change of meaning, except a change of type,
 gets 0A000.
 
-Cost: dropping a column that a body reads through `*` is refused, as in PostgreSQL. Renaming a target that the body uses as
-a qualifier makes its calls fail with 42P01.
+Cost: dropping a column that a body reads through `*` is refused, as in PostgreSQL.
 
 Test: `stored_definitions.sql` in `ScriptedComparisonTest`.

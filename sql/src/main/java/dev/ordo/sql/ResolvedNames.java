@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowTypeOids the relation of each cast to a row type
  * @param objectLiterals the values of the literals of type regclass or of an enum type
  * @param fields the column that each field selection from a row type reads
+ * @param implicitInsertColumns the columns that each INSERT without a column list fills, by the offset of its table
  * @param parameterReferences the form with {@code $n} of each name that denotes a parameter or its field
  * @param castEnumOids the enum types that are cast to or from text, so that the result depends on their labels
  */
@@ -34,6 +35,8 @@ public record ResolvedNames(
         List<RecordExpansion> recordExpansions,
         Set<Integer> castEnumOids,
         List<TargetColumn> targetColumns,
+        List<ItemColumn> itemColumns,
+        Map<Integer, List<String>> implicitInsertColumns,
         Map<Integer, String> parameterReferences,
         DdlSupport.QueryDescription description) {
     /** A call of name. routineOid is 0 for a built-in function. */
@@ -50,4 +53,7 @@ public record ResolvedNames(
 
     /** A reference to a column of the table that a statement modifies. */
     public record TargetColumn(Expression.ColumnReference reference, View.Dependency origin) {}
+
+    /** A reference to a column of the item called itemName. relationOid is 0 unless the column has its name from that relation. */
+    public record ItemColumn(Expression.ColumnReference reference, String itemName, int relationOid) {}
 }

@@ -99,10 +99,22 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
     /** Returns the new text of current, the definition in catalog, or null if it would not mean the same. */
     @Nullable
     String tryRewrite(StoredDefinition current) {
+        // Column aliases go by position, so a statement that has them cannot outlast a dropped column.
+        String text = definition.isStatement() ? tryRewrite(current, false) : null;
+        return text != null ? text : tryRewrite(current, true);
+    }
+
+    private @Nullable String tryRewrite(StoredDefinition current, boolean usesColumnAliases) {
         try {
             String oldText = expandRecords(definition.isStatement() ? expandStars() : definition.getText());
+            if (!usesColumnAliases) {
+                oldText = makeColumnsExplicit(oldText);
+            }
+            if (oldText == null) {
+                return null;
+            }
             ResolvedNames names = definition.resolveNames(oldText, oldCatalog, support);
-            String text = rewriteText(oldText, names);
+            String text = rewriteText(oldText, names, usesColumnAliases);
             return names.targets()
                             .equals(current.resolveNames(text, catalog, support).targets())
                     ? text
@@ -113,7 +125,35 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         }
     }
 
-    private String rewriteText(String text, ResolvedNames names) {
+    /**
+     * Returns a text of the definition, a statement, in which a missing object can be replaced only by one of the same name in
+     * the same place. Returns null if there is none.
+     */
+    @Nullable
+    String tryWriteExplicitly() {
+        String text = new DefinitionRewriter(definition, oldCatalog, oldCatalog, support).tryRewrite(definition, false);
+        return text != null
+                        && definition.resolveNames(text, oldCatalog, support).rowSources().stream()
+                                .allMatch(source -> source.alias() == null
+                                        || source.alias().columnNames().isEmpty())
+                ? text
+                : null;
+    }
+
+    /** Returns null if an inner item hides the name of one whose column text reads. */
+    private @Nullable String makeColumnsExplicit(String text) {
+        ResolvedNames names = definition.resolveNames(text, oldCatalog, support);
+        TextEditor editor = new TextEditor(text);
+        new StatementRewriter(editor, oldCatalog, catalog).makeColumnsExplicit(names);
+        return names.targets()
+                        .equals(definition
+                                .resolveNames(editor.getText(), oldCatalog, support)
+                                .targets())
+                ? editor.getText()
+                : null;
+    }
+
+    private String rewriteText(String text, ResolvedNames names, boolean usesColumnAliases) {
         TextEditor editor = new TextEditor(text);
         qualifyNames(editor, names, catalog, definition.isStatement());
         names.fields()
@@ -137,9 +177,15 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         ViewAliases aliases = new ViewAliases(text, editor);
         aliases.keepFunctionNames();
         aliases.removeSchemasFromColumns();
-        for (ResolvedNames.RowSource source : names.rowSources()) {
-            aliases.keepColumnNames(
-                    source, getColumns(oldCatalog, source.relationOid()), getColumns(catalog, source.relationOid()));
+        if (usesColumnAliases) {
+            for (ResolvedNames.RowSource source : names.rowSources()) {
+                aliases.keepColumnNames(
+                        source,
+                        getColumns(oldCatalog, source.relationOid()),
+                        getColumns(catalog, source.relationOid()));
+            }
+        } else {
+            new StatementRewriter(editor, oldCatalog, catalog).renameItemColumns(names);
         }
         return aliases.keepResultNames(
                 definition.isStatement()

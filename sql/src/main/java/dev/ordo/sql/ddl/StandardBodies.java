@@ -68,6 +68,12 @@ final class StandardBodies {
         for (Routine routine : catalog.getObjects(Routine.class)) {
             List<String> statements = listStatements(routine);
             List<String> renamed = statements.stream()
+                    .map(text -> {
+                        TextEditor editor = new TextEditor(text);
+                        new StatementRewriter(editor, oldCatalog, catalog)
+                                .renameConstraints(Parser.parseStatement(text).statement());
+                        return editor.getText();
+                    })
                     .map(NameRewriter.createForRenames(oldCatalog, catalog)::rewriteStatement)
                     .toList();
             if (!renamed.equals(statements)) {

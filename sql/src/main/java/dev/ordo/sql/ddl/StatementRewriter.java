@@ -9,13 +9,16 @@ import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Relation;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.parser.Token;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** Rewrites the names in a statement of a routine that no alias can preserve: parameters and the columns of its targets. */
+/** Rewrites the names of parameters, columns and constraints in a statement of a routine. */
 record StatementRewriter(TextEditor editor, Catalog oldCatalog, Catalog catalog) {
     void rewriteNames(Statement statement, ResolvedNames names) {
         names.parameterReferences().forEach((offset, text) -> editor.replaceName(new SourcePosition(offset), text));
@@ -34,6 +37,58 @@ record StatementRewriter(TextEditor editor, Catalog oldCatalog, Catalog catalog)
         }
         SyntaxTrees.findAll(statement, DmlStatement.Update.class)
                 .forEach(update -> renameAssignedColumns(update.table(), update.assignments()));
+    }
+
+    /** Writes the item of each column, and the columns of each INSERT, so that neither can come to denote others. */
+    void makeColumnsExplicit(ResolvedNames names) {
+        names.itemColumns()
+                .forEach(column -> replaceItemColumn(column, column.reference().name()));
+        names.implicitInsertColumns().forEach((offset, columnNames) -> {
+            int index = editor.findNameEnd(new SourcePosition(offset));
+            index += editor.getTokens().get(index).is("as") ? 2 : 0;
+            editor.replaceTokens(
+                    index,
+                    index,
+                    columnNames.stream().map(Identifiers::quote).collect(Collectors.joining(", ", "(", ")")));
+        });
+    }
+
+    /** Gives the columns of the relations in FROM their new names. */
+    void renameItemColumns(ResolvedNames names) {
+        for (ResolvedNames.ItemColumn column : names.itemColumns()) {
+            if (column.relationOid() != 0) {
+                replaceItemColumn(
+                        column,
+                        getNewName(column.relationOid(), column.reference().name()));
+            }
+        }
+    }
+
+    private void replaceItemColumn(ResolvedNames.ItemColumn column, String name) {
+        editor.replaceName(
+                column.reference().position(), Identifiers.quote(new QualifiedName(column.itemName(), name)));
+    }
+
+    /** Gives each constraint of ON CONFLICT ON CONSTRAINT its new name. */
+    void renameConstraints(Statement statement) {
+        for (DmlStatement.Insert insert : SyntaxTrees.findAll(statement, DmlStatement.Insert.class)) {
+            String name =
+                    insert.onConflict() == null ? null : insert.onConflict().constraintName();
+            if (name != null
+                    && oldCatalog.findRelation(insert.table(), List.of()) instanceof Table oldTable
+                    && oldTable.findConstraint(name) instanceof Index oldIndex
+                    && catalog.findObject(oldTable.oid()) instanceof Table table
+                    && table.findMember(oldIndex.oid()) instanceof Index index
+                    && !index.name().equals(name)) {
+                List<Token> tokens = editor.getTokens();
+                int tokenIndex = editor.getTokenIndex(insert.table().position());
+                while (!(tokens.get(tokenIndex).is("on")
+                        && tokens.get(tokenIndex + 1).is("constraint"))) {
+                    tokenIndex++;
+                }
+                editor.replaceToken(tokens.get(tokenIndex + 2), Identifiers.quote(index.name()));
+            }
+        }
     }
 
     private void renameAssignedColumns(QualifiedName tableName, List<DmlStatement.Assignment> assignments) {

@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
@@ -45,7 +46,15 @@ final class StoredDefinitionGuard {
             StandardBodies.applyRenames(oldCatalog, context);
         }
         Set<String> fragments = findAffectedFragments(statement);
-        if (fragments.isEmpty()) {
+        // Only the statement of a body outlasts an object that it names.
+        Set<String> statementFragments = new HashSet<>(fragments);
+        for (int oid : context.editor.getChangedOids()) {
+            if (oldCatalog.findObject(oid) instanceof SchemaObject old
+                    && context.getCatalog().findObject(oid) == null) {
+                addFragments(old, statementFragments);
+            }
+        }
+        if (statementFragments.isEmpty()) {
             return;
         }
         new UnmarkedBodies(context, oldCatalog).checkCalls(fragments);
@@ -53,7 +62,8 @@ final class StoredDefinitionGuard {
             StoredDefinition.listDefinitions(old).forEach((key, oldDefinition) -> {
                 if (context.getCatalog().findObject(old.oid()) instanceof SchemaObject object
                         && (hasOtherSignature(old, object)
-                                || fragments.stream().anyMatch(Ascii.toLowerCase(oldDefinition.getText())::contains))) {
+                                || (oldDefinition.isStatement() ? statementFragments : fragments)
+                                        .stream().anyMatch(Ascii.toLowerCase(oldDefinition.getText())::contains))) {
                     Catalog catalog = context.support.loadCatalog();
                     StoredDefinition definition = StoredDefinition.listDefinitions(
                                     catalog.getObject(old.oid(), SchemaObject.class))
@@ -157,6 +167,9 @@ final class StoredDefinitionGuard {
         SchemaObject owner = definition.owner();
         List<Object> expected = findTargets(old, old.getText(), oldCatalog);
         List<Object> actual = findTargets(definition, definition.getText(), catalog);
+        if (expected == null && definition.isStatement() && mayChangeUnboundStatement(old.getText())) {
+            throw createRefusal(owner);
+        }
         // Only its owner may give a meaning to a definition that had none.
         if (Objects.equals(expected, actual)
                 || (expected == null && context.access.canActAs(owner.header().ownerOid()))) {
@@ -175,15 +188,34 @@ final class StoredDefinitionGuard {
                                 .noneMatch(action -> action instanceof AlterTableAction.AddColumn
                                         || action instanceof AlterTableAction.DropColumn));
         if (text == null && definition.isStatement() && !isCapture) {
-            return; // A body does not keep its objects from being dropped, created or retyped.
+            // A body does not keep its objects from being dropped, created or retyped.
+            if (expected == null || actual != null) {
+                return;
+            }
+            String explicitText =
+                    new DefinitionRewriter(old, oldCatalog, catalog, context.support).tryWriteExplicitly();
+            text = explicitText == null
+                    ? null
+                    : NameRewriter.createForRenames(oldCatalog, catalog).rewriteStatement(explicitText);
         }
         if (text == null) {
-            throw SqlException.unsupported("a change after which a name in %s \"%s\" would denote another object"
-                            .formatted(AccessControl.describeKind(owner), owner.name()))
-                    .withHint(
-                            "Choose another name, or drop the definition, make the change and create it again, in one transaction.");
+            throw createRefusal(owner);
         }
         context.editor.put(definition.replaceText(text));
+    }
+
+    private boolean mayChangeUnboundStatement(String text) {
+        return context.editor.getChangedOids().stream()
+                .anyMatch(oid -> oldCatalog.findObject(oid) instanceof Relation old
+                        && context.getCatalog().findObject(oid) instanceof Relation relation
+                        && UnboundStatements.mayChangeMeaning(text, old, relation));
+    }
+
+    private static SqlException createRefusal(SchemaObject owner) {
+        return SqlException.unsupported("a change after which a name in %s \"%s\" would denote another object"
+                        .formatted(AccessControl.describeKind(owner), owner.name()))
+                .withHint(
+                        "Choose another name, or drop the definition, make the change and create it again, in one transaction.");
     }
 
     /** Returns null if text cannot be bound. */

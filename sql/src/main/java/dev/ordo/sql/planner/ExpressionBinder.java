@@ -193,6 +193,9 @@ final class ExpressionBinder {
                         .withDetail("It could refer to either a PL/pgSQL variable or a table column.");
             }
             binder.findNameRecorder().ifPresent(recorder -> recorder.recordReference(reference, column));
+            if (!clauseName.equals("ON CONFLICT")) { // Its columns cannot be qualified.
+                binder.findNameRecorder().ifPresent(recorder -> recorder.recordItemColumn(reference, column, scope));
+            }
             return binder.readColumn(column);
         }
         if (variable != null) {

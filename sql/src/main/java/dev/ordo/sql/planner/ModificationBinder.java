@@ -114,6 +114,11 @@ final class ModificationBinder {
         BoundQuery input = insert.source() == null
                 ? new BoundQuery(Source.Planned.SINGLE_ROW, List.of())
                 : bindInsertSource(insert, insert.source(), columns);
+        if (insert.columns().isEmpty() && !input.columns().isEmpty()) {
+            List<Column> filledColumns = columns.subList(0, input.columns().size());
+            binder.findNameRecorder()
+                    .ifPresent(recorder -> recorder.recordImplicitColumns(insert.table(), filledColumns));
+        }
         // A common table or a function may read the table too.
         boolean mayReadTarget = binder.tableScanCount != tableScanCount || tableScanCount > 1 || binder.callsRoutine;
         List<Scalar> values = bindRowValues(insert, columns, input);

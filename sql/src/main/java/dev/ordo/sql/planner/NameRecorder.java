@@ -57,6 +57,8 @@ final class NameRecorder {
     private final IdentityHashMap<FromItem, Relation> rowTypesByItem = new IdentityHashMap<>();
 
     private final List<ResolvedNames.TargetColumn> targetColumns = new ArrayList<>();
+    private final List<ResolvedNames.ItemColumn> itemColumns = new ArrayList<>();
+    private final Map<Integer, List<String>> implicitInsertColumns = new TreeMap<>();
     private final Map<Integer, String> parameterReferences = new TreeMap<>();
     private final List<FromItem> items = new ArrayList<>();
     private final Set<Integer> castEnumOids = new HashSet<>();
@@ -87,6 +89,8 @@ final class NameRecorder {
                 recordExpansions,
                 castEnumOids,
                 targetColumns,
+                itemColumns,
+                implicitInsertColumns,
                 parameterReferences,
                 binder.describeQuery(resultColumns));
     }
@@ -118,6 +122,26 @@ final class NameRecorder {
             targetColumns.add(new ResolvedNames.TargetColumn(
                     reference, new View.Dependency(column.tableOid(), column.columnId())));
         }
+    }
+
+    /** Records the item that has column, unless it is merged by USING or the item has no name. */
+    void recordItemColumn(Expression.ColumnReference reference, NamedValue column, Scope scope) {
+        Scope.RangeVariable variable = scope.findVariableOf(column);
+        if (variable == null || variable.name().isEmpty()) {
+            return;
+        }
+        ColumnTarget target = columnTargets.get(column);
+        Relation relation = target == null ? null : rowTypesByItem.get(items.get(target.itemIndex));
+        Column stored = relation == null ? null : relation.findColumn(reference.name());
+        boolean hasStoredName = stored != null && stored.id() == column.columnId();
+        itemColumns.add(
+                new ResolvedNames.ItemColumn(reference, variable.name(), hasStoredName ? column.tableOid() : 0));
+    }
+
+    void recordImplicitColumns(QualifiedName tableName, List<Column> columns) {
+        implicitInsertColumns.put(
+                tableName.position().offset(),
+                columns.stream().map(Column::name).toList());
     }
 
     /** @param value a parameter or a field of one */

@@ -84,6 +84,18 @@ final class Scope {
         return null;
     }
 
+    /** Returns the relation that column belongs to, or null. */
+    @Nullable
+    @SuppressWarnings("ReferenceEquality")
+    RangeVariable findVariableOf(NamedValue column) {
+        for (RangeVariable variable : variables) {
+            if (variable.columns.stream().anyMatch(other -> other == column)) {
+                return variable;
+            }
+        }
+        return parent == null ? null : parent.findVariableOf(column);
+    }
+
     /** Returns the column that reference names, or null. */
     @Nullable
     NamedValue findColumn(Expression.ColumnReference reference) {

@@ -86,6 +86,7 @@ record TypedValue(SqlType type, @Nullable Object value) {
                 || type.category() != target.category()
                 || (type.category() != 'N' && type.category() != 'D')
                 || target.kind() == TypeKind.FLOAT
+                || (type.kind() == TypeKind.FLOAT && target.kind() == TypeKind.NUMERIC)
                 || (execution.isReplay() && execution.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION)) {
             return false;
         }
