@@ -1,5 +1,6 @@
 package dev.ordo.archive;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.ordo.sql.type.DateTimes;
@@ -10,11 +11,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * Finds the first entry with a transaction or lease that began after a time. It passes over such an entry if the leases
- * that follow show half of the clocks to be well before that time, so that one clock that is ahead cannot end a recovery early.
+ * that follow show its origin's clock to be ahead of half of the clocks, so that a minority of clocks cannot end a recovery early.
  */
 final class TimeSearch {
     private static final Instant TIMESTAMP_EPOCH = Instant.ofEpochSecond(DateTimes.EPOCH_UNIX_SECONDS);
@@ -22,16 +24,57 @@ final class TimeSearch {
     /** A lease can wait this long for its seqno, as in a view change. */
     private static final Duration MAX_LEASE_DELAY = Duration.ofSeconds(3);
 
+    /** A site sends more leases than this only after that delay. */
+    private static final int MAX_DELAYED_LEASE_COUNT = 20;
+
+    /** With right clocks, a lease can be this much older than the entries that precede it. */
+    private static final Duration MAX_LINK_DELAY = Duration.ofMillis(150);
+
     /** By the time that one site has sent this many leases, every other running site has sent one. */
     private static final int SAMPLED_LEASE_COUNT = 3;
 
     private final Instant targetTime;
 
-    /** The entry that began after targetTime by its origin's clock, or 0. The leases below are those from it on. */
-    private long candidateSeqno;
+    /** In the order of their seqnos. */
+    private final LinkedHashMap<Integer, Candidate> candidatesByOrigin = new LinkedHashMap<>();
 
-    private final Multiset<Integer> leaseSiteIds = HashMultiset.create();
-    private final Map<Integer, Instant> leaseTimesBySite = new HashMap<>();
+    /** An entry that began after the target by its origin's clock, and the leases from it on. */
+    private static final class Candidate {
+        final long seqno;
+        final Multiset<Integer> leaseSiteIds = HashMultiset.create();
+
+        /** The least that the origin's clock has been ahead of each site's. */
+        final Map<Integer, Duration> leadsBySite = new HashMap<>();
+
+        Instant originTime = Instant.MIN;
+        int maxLeaseCount;
+
+        Candidate(long seqno) {
+            this.seqno = seqno;
+        }
+
+        void addLease(int siteId, Instant time) {
+            maxLeaseCount = Math.max(maxLeaseCount, leaseSiteIds.add(siteId, 1) + 1);
+            leadsBySite.merge(siteId, Duration.between(time, originTime), Comparators::min);
+        }
+
+        boolean isConfirmed() {
+            return maxLeaseCount >= SAMPLED_LEASE_COUNT && !isAheadOfHalf(MAX_LINK_DELAY);
+        }
+
+        boolean isRefuted() {
+            return maxLeaseCount >= SAMPLED_LEASE_COUNT
+                    && isAheadOfHalf(maxLeaseCount > MAX_DELAYED_LEASE_COUNT ? MAX_LINK_DELAY : MAX_LEASE_DELAY);
+        }
+
+        private boolean isAheadOfHalf(Duration margin) {
+            return 2
+                            * leadsBySite.values().stream()
+                                    .filter(lead -> lead.compareTo(margin) > 0)
+                                    .count()
+                    >= leadsBySite.size();
+        }
+    }
 
     TimeSearch(Instant targetTime) {
         this.targetTime = targetTime;
@@ -41,28 +84,18 @@ final class TimeSearch {
     long addEntry(DecodedEntry entry) {
         for (Message message : entry.getMessages()) {
             Instant startTime = getStartTime(message);
-            if (candidateSeqno == 0 && startTime.isAfter(targetTime)) {
-                candidateSeqno = entry.getSeqno();
+            if (startTime.isAfter(targetTime)) {
+                Candidate own =
+                        candidatesByOrigin.computeIfAbsent(entry.getOriginId(), _ -> new Candidate(entry.getSeqno()));
+                own.originTime = Comparators.max(own.originTime, startTime);
             }
-            if (candidateSeqno != 0
-                    && message instanceof Message.Lease
-                    && !ReplicaTable.isReplicaId(entry.getOriginId())) {
-                leaseSiteIds.add(entry.getOriginId());
-                leaseTimesBySite.put(entry.getOriginId(), startTime);
+            if (message instanceof Message.Lease && !ReplicaTable.isReplicaId(entry.getOriginId())) {
+                candidatesByOrigin.values().forEach(candidate -> candidate.addLease(entry.getOriginId(), startTime));
             }
         }
-        if (leaseSiteIds.count(entry.getOriginId()) < SAMPLED_LEASE_COUNT) {
-            return 0;
-        }
-        long earlierSiteCount = leaseTimesBySite.values().stream()
-                .filter(targetTime.minus(MAX_LEASE_DELAY)::isAfter)
-                .count();
-        if (2 * earlierSiteCount >= leaseTimesBySite.size()) {
-            candidateSeqno = 0;
-            leaseSiteIds.clear();
-            leaseTimesBySite.clear();
-        }
-        return candidateSeqno;
+        candidatesByOrigin.values().removeIf(Candidate::isRefuted);
+        Map.Entry<Integer, Candidate> first = candidatesByOrigin.firstEntry();
+        return first != null && first.getValue().isConfirmed() ? first.getValue().seqno : 0;
     }
 
     private static Instant getStartTime(Message message) {

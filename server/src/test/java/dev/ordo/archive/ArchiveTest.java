@@ -188,7 +188,7 @@ class ArchiveTest {
                 List.of(getArchive()),
                 new RecoveryTarget.AtTime(Instant.ofEpochMilli(startMillis + 200 * 50)),
                 directory.resolve("recovered"));
-        assertThat(recovered.getSummary().seqno()).isBetween(200L - 4000 / 50, 200L);
+        assertThat(recovered.getSummary().seqno()).isEqualTo(201);
     }
 
     private Archiver startArchiver(AppliedLog log, long view) {
