@@ -8,10 +8,11 @@ Symptom: the subscriber repeated 23505.
 
 Cause: a transaction with DDL, TRUNCATE or `setval` was sent as net writes in key order.
 
-Fix: the writes to the published tables that it does not alter keep their original order. An altered table is still sent as net changes in
-key order.
+Fix: the writes to the published tables that it does not alter keep their original order. An altered table is sent as net changes, which
+`AlteredRows` orders: deletions, updates after those that free their unique values, and insertions.
 
 Rejected: keeping the order for altered tables too. A row written before a column's backfill then arrived with NULL in it, which stopped a
 subscriber that had the final constraints.
 
-Test: `ChangeSenderTest.transactionWithDdlKeepsTheOrderOfItsStatements` and `alteredTableIsSentWithoutItsIntermediateRows`.
+Test: `ChangeSenderTest.transactionWithDdlKeepsTheOrderOfItsStatements`, `alteredTableIsSentWithoutItsIntermediateRows` and
+`netChangesOfAnAlteredTableAreSentInAnOrderWithoutDuplicates`.

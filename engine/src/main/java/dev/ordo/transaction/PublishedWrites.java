@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import com.google.common.collect.Streams;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
@@ -19,13 +20,11 @@ import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the writes of a transaction with DDL, TRUNCATE or setval for the change stream. */
@@ -57,7 +56,7 @@ final class PublishedWrites {
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     void prepareWrites() {
         transaction.orderedStorageIds = new HashSet<>();
-        transaction.orderedKeys = new ArrayList<>();
+        transaction.orderedWrites = new ArrayList<>();
         transaction.setReadMode(ReadMode.BLOCKING);
         for (PublishedTable published : PublishedTable.listAll(newCatalog)) {
             Table table = published.table();
@@ -66,6 +65,9 @@ final class PublishedWrites {
                     // The intermediate rows of an altered table need not satisfy its final definition.
                     if (oldTable.equals(table)) {
                         transaction.orderedStorageIds.add(table.storageId());
+                    } else {
+                        transaction.orderedWrites.addAll(AlteredRows.orderWrites(
+                                transaction, table, Publication.listByTable(newCatalog, table.oid())));
                     }
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);
@@ -96,19 +98,19 @@ final class PublishedWrites {
         ReferencingTables.readRows(transaction, table, transaction::put);
     }
 
-    /** Returns the net writes of transaction, with those of its ordered keys last, and then all writes to its ordered storage. */
+    /** Returns the net writes of transaction, with its ordered writes last, and then all writes to its ordered storage. */
     static List<Write> listWrites(RecordingTransaction transaction) {
-        if (transaction.orderedStorageIds.isEmpty() && transaction.orderedKeys.isEmpty()) {
+        if (transaction.orderedStorageIds.isEmpty() && transaction.orderedWrites.isEmpty()) {
             return transaction.getNetWrites();
         }
-        Map<byte[], Integer> indexesByKey = new TreeMap<>(Arrays::compareUnsigned);
-        transaction.orderedKeys.forEach(key -> indexesByKey.put(key, indexesByKey.size()));
+        Set<byte[]> orderedKeys = new TreeSet<>(Arrays::compareUnsigned);
+        transaction.orderedWrites.forEach(write -> orderedKeys.add(write.key()));
         Predicate<Write> isOrdered =
                 write -> transaction.orderedStorageIds.contains(TableWatches.getStorageId(write.key()));
-        return Stream.concat(
+        return Streams.concat(
                         transaction.getNetWrites().stream()
-                                .filter(isOrdered.negate())
-                                .sorted(Comparator.comparing(write -> indexesByKey.getOrDefault(write.key(), -1))),
+                                .filter(write -> !isOrdered.test(write) && !orderedKeys.contains(write.key())),
+                        transaction.orderedWrites.stream(),
                         transaction.getWrites(0, transaction.getWriteCount()).stream()
                                 .filter(isOrdered))
                 .toList();
@@ -140,13 +142,10 @@ final class PublishedWrites {
             }
             return;
         }
-        List<byte[]> orderedKeys = orderKeys(oldTable, table, changedKeys);
-        if (orderedKeys != null) {
+        List<Write> orderedWrites = orderWrites(oldTable, table, changedKeys);
+        if (orderedWrites != null) {
             transaction.delete(Marker.COPIED_WITH_SAME_KEYS.createKey(table.oid()));
-            orderedKeys.stream()
-                    .filter(key -> TableWatches.getStorageId(key) < 0)
-                    .forEach(transaction::delete);
-            transaction.orderedKeys.addAll(orderedKeys);
+            transaction.orderedWrites.addAll(orderedWrites);
             return;
         }
         rekeyedTables.add(table);
@@ -157,15 +156,15 @@ final class PublishedWrites {
         }
     }
 
-    private @Nullable List<byte[]> orderKeys(Table oldTable, Table table, List<byte[]> changedKeys) {
+    private @Nullable List<Write> orderWrites(Table oldTable, Table table, List<byte[]> changedKeys) {
         List<Publication> publications = Publication.listByTable(newCatalog, table.oid());
         if (newCatalog.getReferencingKeys(table.oid()).isEmpty()
-                && RewriteDifference.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
+                && UpdateOrder.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
             return null;
         }
         MemoryReservation memory = new MemoryReservation(site.memory);
         try {
-            return new RewriteDifference(transaction, oldTable, table, publications).orderKeys(changedKeys, memory);
+            return new RewriteDifference(transaction, oldTable, table, publications).orderWrites(changedKeys, memory);
         } finally {
             memory.resize(0);
         }

@@ -85,8 +85,8 @@ final class RecordingTransaction extends BufferedTransaction {
     /** See {@link PublishedWrites#listWrites}. */
     Set<Integer> orderedStorageIds = Set.of();
 
-    /** The written keys that the change stream needs in this order. */
-    List<byte[]> orderedKeys = List.of();
+    /** The net writes that the change stream needs in this order. */
+    List<Write> orderedWrites = List.of();
 
     private final SiteServices site;
     private Snapshot snapshot;

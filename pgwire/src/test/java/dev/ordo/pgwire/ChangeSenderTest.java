@@ -249,6 +249,18 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("I 7 free");
     }
 
+    @Test
+    void netChangesOfAnAlteredTableAreSentInAnOrderWithoutDuplicates() throws IOException {
+        runTransactions(
+                "ALTER TABLE seats ADD UNIQUE (sold)", "INSERT INTO seats VALUES (2, 1), (3, 2), (4, 7), (5, 8)", """
+                DELETE FROM seats WHERE id = 3; UPDATE seats SET sold = 2 WHERE id = 2; UPDATE seats SET sold = 1 WHERE id = 1;
+                UPDATE seats SET sold = -sold WHERE id > 3; UPDATE seats SET sold = sold + 15 WHERE id > 3;
+                INSERT INTO seats VALUES (0, 0); ALTER TABLE seats ADD class int""");
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("D 3", "D 4", "D 5", "U 2 2", "U 1 1", "I 0 0", "I 4 8", "I 5 7");
+    }
+
     private void createReferencingRow() throws IOException {
         runTransactions(
                 "CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats)", "INSERT INTO bookings VALUES (1)");

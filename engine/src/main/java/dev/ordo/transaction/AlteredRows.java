@@ -1,0 +1,56 @@
+package dev.ordo.transaction;
+
+import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.VersionedValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The net changes of a published table whose definition, but not its storage, a transaction changes. */
+final class AlteredRows {
+    private AlteredRows() {}
+
+    /** Returns the net writes to the rows of table in the order of the stream, or none if key order will do. */
+    static List<Write> orderWrites(RecordingTransaction transaction, Table table, List<Publication> publications) {
+        UpdateOrder order = new UpdateOrder(table, table);
+        if (!order.hasUniqueIndexes()) {
+            return List.of();
+        }
+        Map<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
+        ReferencingTables.listWrites(transaction, table).forEach(write -> writesByKey.put(write.key(), write));
+        TableLayout layout = new TableLayout(table);
+        List<Write> deletions = new ArrayList<>();
+        List<Write> insertions = new ArrayList<>();
+        for (Write write : writesByKey.values()) {
+            byte[] value = write.value();
+            if (value == null) {
+                deletions.add(write);
+                continue;
+            }
+            VersionedValue oldRow = transaction.getSnapshot().get(write.key(), ReadMode.BLOCKING);
+            if (oldRow == null) {
+                insertions.add(write);
+            } else {
+                order.addUpdate(
+                        write,
+                        order.hashUniqueValues(table, layout.decodeRow(write.key(), oldRow.value())),
+                        order.hashUniqueValues(table, layout.decodeRow(write.key(), value)));
+            }
+        }
+        List<Write> updates = order.removeAcyclicUpdates();
+        for (Write write : order.listCyclicUpdates()) {
+            if (UpdateOrder.canSplitUpdates(publications)) {
+                deletions.add(new Write(write.key(), null, null));
+            }
+            insertions.add(write);
+        }
+        return Stream.of(deletions, updates, insertions).flatMap(List::stream).toList();
+    }
+}
