@@ -37,6 +37,11 @@ public interface Cluster {
         return null;
     }
 
+    /** As {@link #findDiskShortage}, for the replicas that follow this site, to which its disk is one among all voters'. */
+    default @Nullable String findMajorityDiskShortage() {
+        return findDiskShortage();
+    }
+
     /** Reports that this site's state digest at seqno differs from a majority's. The engine has stopped serving. */
     void reportDivergence(long seqno);
 }

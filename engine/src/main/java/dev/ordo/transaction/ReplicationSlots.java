@@ -1,6 +1,7 @@
 package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
@@ -216,6 +217,22 @@ public final class ReplicationSlots {
             throw SqlException.unsupported(
                     "a replication slot below cluster version " + Publication.MIN_CLUSTER_VERSION);
         }
-        Futures.getChangeOutcome(site.submitter.submit(message).join());
+        Submitter.Delivery delivery = site.submitter.submit(message).join();
+        if (isSafeToRepeat(message)) {
+            Futures.getOutcome(delivery);
+        } else {
+            Futures.getChangeOutcome(delivery);
+        }
+    }
+
+    /** Returns whether a consumer can start again at any site without knowing the outcome of message. */
+    private static boolean isSafeToRepeat(Message message) {
+        if (!(message instanceof Message.ChangeSlot change)) {
+            return message instanceof Message.Barrier;
+        }
+        return switch (change.action()) {
+            case ACQUIRE, RENEW, RELEASE -> true;
+            case CREATE, CREATE_TEMPORARY, ADVANCE, DROP -> false;
+        };
     }
 }

@@ -42,6 +42,9 @@ public final class LocalEngine implements AutoCloseable {
     private final AtomicInteger barrierCount = new AtomicInteger();
     volatile long wallClockOffsetMicros;
 
+    /** Emulates a partition that the site has not detected yet. */
+    volatile boolean dropsPayloads;
+
     private LocalEngine(String password) {
         MemoryStore memoryStore = new MemoryStore();
         Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
@@ -143,7 +146,7 @@ public final class LocalEngine implements AutoCloseable {
     private final class LoopbackCluster implements Cluster {
         @Override
         public void submit(byte[] payload) {
-            if (isCutOff) {
+            if (isCutOff || dropsPayloads) {
                 return;
             }
             Entry entry = new Entry(++lastSeqno, 0, 0, new Payload(SITE_ID, 0, ++lastCounter, false, payload));

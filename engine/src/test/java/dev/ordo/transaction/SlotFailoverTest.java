@@ -83,4 +83,18 @@ class SlotFailoverTest {
             }
         }
     }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void consumerThatStartsAsItsSiteIsCutOffGetsAConnectionError() {
+        try (LocalEngine local = LocalEngine.start("password")) {
+            await().until(local.getEngine()::isCurrent);
+            local.applyMessage(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+            ReplicationSlots slots = local.getEngine().openSlots(new SystemClient("consumer"));
+            local.dropsPayloads = true;
+
+            assertThat(TestClient.catchError(() -> slots.acquireSlot("slot", 0)).code())
+                    .isEqualTo("57P03");
+        }
+    }
 }

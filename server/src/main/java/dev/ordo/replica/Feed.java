@@ -90,7 +90,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
             throw sendRefusal(
                     channel, false, "replica %d is not a member of the cluster".formatted(channel.getPeerId()));
         }
-        channel.send(new FeedMessage.Sites(cluster.getSites(), cluster.findDiskShortage()), TIMEOUT);
+        channel.send(new FeedMessage.Sites(cluster.getSites(), cluster.findMajorityDiskShortage()), TIMEOUT);
     }
 
     private synchronized boolean isMember(int replicaId) throws IOException {

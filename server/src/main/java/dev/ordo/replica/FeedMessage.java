@@ -28,7 +28,7 @@ sealed interface FeedMessage {
      */
     record Refusal(boolean lacksEntries, String reason) implements FeedMessage {}
 
-    /** The sites and {@link Cluster#findDiskShortage}, as the site at the top of the chain sees them. */
+    /** The sites and {@link Cluster#findMajorityDiskShortage}, as the site at the top of the chain sees them. */
     record Sites(List<Cluster.Site> sites, @Nullable String diskShortage) implements FeedMessage {}
 
     /**

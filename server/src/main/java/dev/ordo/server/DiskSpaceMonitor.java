@@ -24,6 +24,7 @@ final class DiskSpaceMonitor {
     private volatile boolean isLow;
     private volatile boolean releasesLogSpace;
     private volatile @Nullable String shortage;
+    private volatile @Nullable String majorityShortage;
 
     DiskSpaceMonitor(int siteId) {
         this.siteId = siteId;
@@ -47,10 +48,11 @@ final class DiskSpaceMonitor {
             logBytesBeforeRelease = logBytes;
             releasesLogSpace = true;
         }
+        majorityShortage = findPeerShortage(configuration, nowNanos);
         shortage = isLow
                 ? "the disk of site %d is nearly full: freeBytes=%d, requiredBytes=%d"
                         .formatted(siteId, freeBytes, requiredBytes)
-                : findPeerShortage(configuration, nowNanos);
+                : majorityShortage;
     }
 
     /** Returns whether so little is free that the log should give up its retained and spare segments. */
@@ -76,6 +78,12 @@ final class DiskSpaceMonitor {
         return shortage;
     }
 
+    /** Returns which disks leave no majority with free space, or null. */
+    @Nullable
+    String getMajorityShortage() {
+        return majorityShortage;
+    }
+
     static long computeReserveBytes(long totalBytes) {
         return Math.min(MAX_RESERVE_BYTES, totalBytes / 4);
     }
@@ -86,8 +94,9 @@ final class DiskSpaceMonitor {
                 .filter(Configuration.Site::isVoter)
                 .map(Configuration.Site::id)
                 .toList();
-        List<Integer> lowIds =
-                voterIds.stream().filter(shortageReportNanos::containsKey).toList();
+        List<Integer> lowIds = voterIds.stream()
+                .filter(id -> id == siteId ? isLow : shortageReportNanos.containsKey(id))
+                .toList();
         return 2 * lowIds.size() >= voterIds.size() ? "the disks of sites %s are nearly full".formatted(lowIds) : null;
     }
 }

@@ -125,6 +125,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public @Nullable String findMajorityDiskShortage() {
+        return diskSpace.getMajorityShortage();
+    }
+
+    @Override
     public void reportDivergence(long seqno) {
         divergenceHandler.accept(seqno);
     }

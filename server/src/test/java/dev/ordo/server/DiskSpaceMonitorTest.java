@@ -39,6 +39,16 @@ class DiskSpaceMonitorTest {
         assertThat(findShortage(5000, 0, 2_000_000_000L)).isNull();
     }
 
+    @Test
+    void ownShortageRefusesReplicasUpdatesOnlyWhileItLeavesNoMajority() {
+        assertThat(findShortage(0, 0, 0)).contains("site 1");
+        assertThat(monitor.getMajorityShortage()).isNull();
+
+        monitor.handlePeerShortage(3, 0);
+        findShortage(0, 0, 0);
+        assertThat(monitor.getMajorityShortage()).contains("[1, 3]");
+    }
+
     private String findShortage(long freeMebibytes, long logMebibytes, long nowNanos) {
         monitor.update(freeMebibytes << 20, 100L << 30, logMebibytes << 20, CONFIGURATION, nowNanos);
         return monitor.getShortage();
