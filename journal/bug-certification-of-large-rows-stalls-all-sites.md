@@ -13,6 +13,6 @@ once.
 
 **Failed attempts.** None.
 
-**Cost.** More transactions need a table watch. Point reads of distinct large rows are still repeated on the apply thread.
+**Cost.** More transactions need a table watch. Beyond 64 MiB, point reads of large rows count as ranges too.
 
 **Test.** `CertificationCostTest`.

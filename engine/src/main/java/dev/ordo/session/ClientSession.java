@@ -513,6 +513,7 @@ public final class ClientSession implements AutoCloseable {
         block.commitReport.recordError(error);
         suspension = null;
         suspendedOperation = null;
+        Portal failed = runner.getRunningPortal();
         runner.endPortal(true);
         context.tracker.countError(error);
         context.memory.releaseText();
@@ -521,6 +522,9 @@ public final class ClientSession implements AutoCloseable {
             replication.handleError();
         }
         context.clearCancelRequest();
+        if (failed != null && failed.statement.command() instanceof SessionStatement.Commit) {
+            block.rollback(); // A COMMIT ends its block, whatever its outcome.
+        }
         block.fail(error);
         writer.writeError(error);
         if (endsRequest) {

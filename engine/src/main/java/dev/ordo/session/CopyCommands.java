@@ -54,7 +54,9 @@ final class CopyCommands {
         Suspension suspension = load.run(mode);
         if (suspension == null) {
             portal.result = new CommandResult("COPY " + load.getRowCount());
+            CopyLoad completed = load;
             endLoad();
+            completed.offerRepetition();
         }
         return suspension;
     }

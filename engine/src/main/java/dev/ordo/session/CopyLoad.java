@@ -10,13 +10,17 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.RowInserter;
 import dev.ordo.sql.ast.SessionStatement.Copy;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.codec.ValueCodec;
 import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.executor.TableLayout;
+import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.ContinuedStatement;
@@ -74,6 +78,7 @@ final class CopyLoad {
     private final ByteWriter partRows = new ByteWriter();
 
     private final boolean isInBlock;
+    private final boolean followsTruncation;
     private long blockTimestamp;
 
     /** The rows that a load in a block had inserted into a first part that did not commit. */
@@ -111,8 +116,8 @@ final class CopyLoad {
         // After Execute, the client may await CopyInResponse before it shows whether other statements follow.
         boolean mayBeAlone =
                 portal.isAloneInTransaction || (context.objects.containsPortal(portal) && block.canCommitInParts());
-        this.isInBlock = block.canStageLoadInBlock(requireNonNull(copy.table()))
-                || (mayBeAlone && !portal.isAloneInTransaction && isAtomic);
+        this.followsTruncation = block.canStageLoadInBlock(requireNonNull(copy.table()));
+        this.isInBlock = followsTruncation || (mayBeAlone && !portal.isAloneInTransaction && isAtomic);
         this.inserter = openInserter(block.beginStatement(), mode);
         this.columns = inserter.getColumns();
         if (isInBlock) {
@@ -194,6 +199,58 @@ final class CopyLoad {
         return isInputComplete ? null : Suspension.INPUT;
     }
 
+    /** Lets COMMIT repeat a complete load that was too small for staging. Another job's trigger or publication conflicts with it. */
+    void offerRepetition() {
+        RowInserter first = inserter;
+        if (!followsTruncation
+                || hasCommittedPart
+                || strategy != Strategy.STAGED_PARTS
+                || first == null
+                || !first.canBeStaged()) {
+            return;
+        }
+        Table table = block.getCatalog().getTable(first.getTableOid());
+        RepeatableOperation operation = new RepeatableOperation(
+                (keyspace, sqlContext) -> repeatLoad(table, keyspace, sqlContext),
+                block.getTransaction().getTimestamp());
+        operation.reserveMemory(context.engine.createMemoryReservation(), getBufferBytes());
+        inserter = null;
+        block.setRepeatableOperation(operation);
+    }
+
+    private boolean repeatLoad(Table table, KeyValueTransaction keyspace, ExecutionContext sqlContext) {
+        SqlEngine sqlEngine = context.engine.getSqlEngine();
+        if (!table.equals(sqlEngine.getCatalogStore().load(keyspace).findObject(table.oid()))
+                || hasRows(table, keyspace)) {
+            throw createChangedTableError();
+        }
+        RowInserter repeated =
+                sqlEngine.openInserter(requireNonNull(copy.table()), copy.columns(), keyspace, sqlContext);
+        if (repeated.getTableOid() != table.oid()
+                || !repeated.canBeStaged()
+                || !repeated.getColumns().equals(columns)) {
+            throw createChangedTableError();
+        }
+        ByteReader in = new ByteReader(partRows.array());
+        for (long index = 0; index < rowCount; index++) {
+            repeated.insertRow(decodeRow(in));
+        }
+        repeated.finish();
+        return true;
+    }
+
+    private static boolean hasRows(Table table, KeyValueTransaction keyspace) {
+        byte[] prefix = TableLayout.encodePrefix(table.storageId());
+        try (KeyValueCursor rows = keyspace.scan(prefix, KeyCodec.getPrefixEnd(prefix), false)) {
+            return rows.next();
+        }
+    }
+
+    private static SqlException createChangedTableError() {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "could not serialize access: the table was changed after TRUNCATE");
+    }
+
     private void deferInsertedRows() {
 
         deferredRows = new ByteReader(partRows.toByteArray());
@@ -259,9 +316,7 @@ final class CopyLoad {
                     return true;
                 }
                 if (deferredRows.hasRemaining()) {
-                    throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access: the table was changed between TRUNCATE and COPY");
+                    throw createChangedTableError();
                 }
                 strategy = Strategy.SINGLE_TRANSACTION;
             }

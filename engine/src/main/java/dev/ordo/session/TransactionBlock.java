@@ -156,6 +156,14 @@ final class TransactionBlock {
     /** Runs operation as the first work of the engine's transaction. Call it on a worker. */
     void runRepeatableOperation(RepeatableOperation operation) {
         operation.runAttempt(beginStatement());
+        setRepeatableOperation(operation);
+    }
+
+    /** Unless it is null, operation has the effect of all work of the engine's transaction. */
+    void setRepeatableOperation(@Nullable RepeatableOperation operation) {
+        if (repeatableOperation != null) {
+            repeatableOperation.releaseMemory();
+        }
         repeatableOperation = operation;
     }
 
@@ -193,7 +201,7 @@ final class TransactionBlock {
     Transaction beginStatement() {
         statementValues = context.settings.getValues();
         truncatedTable = null;
-        repeatableOperation = null;
+        setRepeatableOperation(null);
         Transaction current = getTransaction();
         if (state != State.IMPLICIT) {
             current.expectUpdate();
@@ -350,7 +358,10 @@ final class TransactionBlock {
             commitReport.reset();
         }
         RepeatableOperation operation = repeatableOperation;
-        if (operation != null && operation.canRetry() && isConflict(outcome)) {
+        if (operation != null
+                && operation.canRetry()
+                && isConflict(outcome)
+                && context.settings.getValues().equals(statementValues)) {
             if (mode == ReadMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
@@ -399,7 +410,7 @@ final class TransactionBlock {
             operation.runAttempt(attempt);
         } catch (SqlException e) {
             outcome = CompletableFuture.failedFuture(e);
-            repeatableOperation = null;
+            setRepeatableOperation(null);
         }
     }
 
@@ -506,7 +517,7 @@ final class TransactionBlock {
 
     private void endTransaction(boolean isCommit) {
         truncatedTable = null;
-        repeatableOperation = null;
+        setRepeatableOperation(null);
         if (isEndingPart) {
             transaction = null;
             outcome = null;

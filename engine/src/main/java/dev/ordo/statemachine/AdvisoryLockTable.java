@@ -33,6 +33,11 @@ public final class AdvisoryLockTable {
     /** Bounds the memory, and the work of one message. */
     private static final int MAX_REQUEST_COUNT = 20_000;
 
+    /** The last requests are left to the sessions that hold few locks. */
+    private static final int RESERVED_REQUEST_COUNT = 1000;
+
+    private static final int MAX_LOCK_COUNT_IN_RESERVE = 8;
+
     private static final int RELEASE_SLOT_COUNT = 1 << 15;
 
     private final StoreWriter writer;
@@ -70,6 +75,17 @@ public final class AdvisoryLockTable {
     public boolean isGranted(long ticket) {
         LockRequest request = requestsByTicket.get(ticket);
         return request != null && request.isGranted();
+    }
+
+    /** Throws 53200 if a session that holds heldCount locks must leave the remaining requests to others. */
+    public void checkSessionShare(int heldCount) {
+        if (heldCount >= MAX_LOCK_COUNT_IN_RESERVE
+                && requestsByTicket.size() >= MAX_REQUEST_COUNT - RESERVED_REQUEST_COUNT) {
+            throw new SqlException(
+                    SqlState.OUT_OF_MEMORY,
+                    "the session holds lockCount=%d advisory locks, and the cluster is near maxAdvisoryLockCount=%d"
+                            .formatted(heldCount, MAX_REQUEST_COUNT));
+        }
     }
 
     public boolean isQueued(long ticket) {

@@ -29,6 +29,11 @@ public class BufferedTransaction implements KeyValueTransaction {
     /** Called for each point read. */
     protected void recordRead(Read.Kind kind, byte[] key) {}
 
+    /** Called for a point read of a stored value of byteCount bytes. */
+    protected void recordValueRead(byte[] key, int byteCount) {
+        recordRead(Read.Kind.VALUE, key);
+    }
+
     /** Called when a recorded cursor is closed, with the range that it consumed. */
     protected void recordRange(byte[] start, byte[] end, long rowCount) {}
 
@@ -74,10 +79,11 @@ public class BufferedTransaction implements KeyValueTransaction {
             return ownWrite.value();
         }
         VersionedValue row = state.get(key, readMode);
-        recordRead(row == null ? Read.Kind.ABSENT : Read.Kind.VALUE, key);
         if (row == null) {
+            recordRead(Read.Kind.ABSENT, key);
             return null;
         }
+        recordValueRead(key, row.value().length);
         checkValueRead(row.value().length);
         return row.value();
     }

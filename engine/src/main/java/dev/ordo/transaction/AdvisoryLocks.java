@@ -82,6 +82,7 @@ final class AdvisoryLocks {
             return Grant.IMMEDIATE;
         }
         long startNanos = site.scheduler.getNanoTime();
+        table.checkSessionShare(ticketsByLock.size());
         Grant grant = request(lock, waits, startNanos);
         while (grant == Grant.REFUSED && waits) {
             pauseWait(lock, startNanos);

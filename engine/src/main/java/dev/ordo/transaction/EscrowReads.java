@@ -6,20 +6,29 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.EscrowCapture;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the escrow values that a transaction has returned to its client, and captures its later writes of them. */
 final class EscrowReads {
     /** A result column that copies an escrow column of rows. */
-    private record Exposure(int stepIndex, int resultIndex, EscrowWrites.ColumnId column, ReturnedRows rows) {}
+    private record Exposure(
+            int stepIndex, int resultIndex, int storageId, EscrowWrites.ColumnId column, ReturnedRows rows) {}
 
     private final RecordingTransaction transaction;
     private final List<Exposure> exposures = new ArrayList<>();
+    /** The rows for which a change without a new value is recorded, as for a deletion. */
+    private final Set<ByteBuffer> clearedRowKeys = new HashSet<>();
+
     private int examinedStepCount;
 
     EscrowReads(RecordingTransaction transaction) {
@@ -42,7 +51,7 @@ final class EscrowReads {
         }
         BitSet resultColumns = new BitSet();
         for (Exposure exposure : exposures) {
-            if (exposure.stepIndex() == stepIndex) {
+            if (exposure.stepIndex() == stepIndex && !hasUnrecordedMove(exposure)) {
                 resultColumns.set(exposure.resultIndex());
             }
         }
@@ -54,6 +63,25 @@ final class EscrowReads {
         return resultColumns.isEmpty() && readColumns.isEmpty()
                 ? null
                 : new EscrowCapture(resultColumns, readColumns, List.of());
+    }
+
+    /** A trigger or a generated column can change a key. A later write under the new key would not count as following a read. */
+    private boolean hasUnrecordedMove(Exposure exposure) {
+        int firstWriteIndex = transaction.getSteps().get(exposure.stepIndex()).writeEnd();
+        for (Write write : transaction.getWrites(firstWriteIndex, transaction.getWriteCount())) {
+            if (write.value() == null
+                    && TableWatches.getStorageId(write.key()) == exposure.storageId()
+                    && !clearedRowKeys.contains(ByteBuffer.wrap(write.key()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Has the escrow values certified that the steps from stepIndex on have returned. */
+    void certifyStepsFrom(int stepIndex) {
+        examineNewSteps();
+        exposures.removeIf(exposure -> exposure.stepIndex() >= stepIndex);
     }
 
     boolean hasRead(ResultColumn column) {
@@ -92,6 +120,7 @@ final class EscrowReads {
                     exposures.add(new Exposure(
                             examinedStepCount,
                             index,
+                            table.storageId(),
                             new EscrowWrites.ColumnId(table.oid(), columnId),
                             new ReturnedRows(transaction, table, examinedStepCount, captured, index)));
                 }
@@ -126,6 +155,9 @@ final class EscrowReads {
                 @Nullable BigDecimal newValue) {
             if (!transaction.isReplayable()) {
                 return;
+            }
+            if (newValue == null) {
+                clearedRowKeys.add(ByteBuffer.wrap(rowKey));
             }
             Predicate<Exposure> isOfRow = exposure -> exposure.column().equals(column)
                     && exposure.rows().getStatus(rowKey) != ReturnedRows.Status.NOT_RETURNED;

@@ -17,6 +17,9 @@ public final class QueryResult implements StatementResult {
     private int nextRowIndex;
     private @Nullable BufferedResult replayed;
 
+    /** Null, or the equal result of an earlier execution, from which the client fetches. */
+    private @Nullable QueryResult original;
+
     QueryResult(
             PreparedSql statement, BufferedResult buffered, long bufferedBytes, @Nullable StatementResult remainder) {
         this.statement = statement;
@@ -94,7 +97,11 @@ public final class QueryResult implements StatementResult {
 
     /** Returns the buffered rows that {@link #nextRow} has returned. */
     List<@Nullable Object[]> getFetchedRows() {
-        return buffered.rows().subList(0, nextRowIndex);
+        return buffered.rows().subList(0, (original != null ? original : this).nextRowIndex);
+    }
+
+    void setOriginal(QueryResult earlier) {
+        original = earlier.original != null ? earlier.original : earlier;
     }
 
     BufferedResult getBuffered() {

@@ -64,6 +64,11 @@ final class RecordingTransaction extends BufferedTransaction {
     /** Scanning this many bytes of a large row counts as scanning another row. */
     private static final int BYTES_PER_SCANNED_ROW = 2048;
 
+    /** Beyond this total, the point reads of large rows are recorded as ranges, which {@link RangeValidation} covers. */
+    private static final int MAX_POINT_READ_BYTES = 64 << 20;
+
+    private static final int LARGE_ROW_BYTES = 16 << 10;
+
     /** The end of one statement's reads and writes, and either its inputs or what prevents its replay. */
     record StepEnd(
             int readEnd,
@@ -118,6 +123,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private int largestValueBytes;
     private long readByteCount;
     private long rangeRowCount;
+    private long largePointReadBytes;
 
     private final Map<Integer, Long> extraScanCosts = new HashMap<>();
 
@@ -593,6 +599,19 @@ final class RecordingTransaction extends BufferedTransaction {
         checkUnchangedAtGrant(kind, key);
         if (isRecording) {
             addRead(Read.ofKey(kind, key).truncateKeys());
+        }
+    }
+
+    @Override
+    protected void recordValueRead(byte[] key, int byteCount) {
+        boolean isLargeRow = byteCount >= LARGE_ROW_BYTES && key[0] != CATALOG_PREFIX;
+        largePointReadBytes += isLargeRow ? byteCount : 0;
+        if (isLargeRow && largePointReadBytes > MAX_POINT_READ_BYTES) {
+            checkUnchangedAtGrant(Read.Kind.VALUE, key);
+            recordScannedRow(key, byteCount);
+            recordRange(key, Arrays.copyOf(key, key.length + 1), 1);
+        } else {
+            recordRead(Read.Kind.VALUE, key);
         }
     }
 

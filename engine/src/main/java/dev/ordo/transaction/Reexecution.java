@@ -81,6 +81,9 @@ final class Reexecution {
         RecordingTransaction unused = replacement;
         try {
             for (RecordingTransaction.StepEnd step : transaction.getSteps()) {
+                if (replacement.getStepCount() <= transaction.getReceivedStepCount()) {
+                    replacement.markResultsReceived();
+                }
                 CapturedStatement captured = findRepeatableStatement(step);
                 if (captured == null) {
                     site.catalogStore.load(replacement);
@@ -95,6 +98,7 @@ final class Reexecution {
                 context.setRepeatedValues(captured.capturedValues());
                 QueryResult result = runner.runStep(statement, captured.parameters(), replacement, ReadMode.BLOCKING);
                 result.close();
+                result.setOriginal(captured.result());
                 if (!result.isBuffered()
                         || !Arrays.equals(
                                 expectedDigest,
@@ -102,6 +106,7 @@ final class Reexecution {
                     return null;
                 }
             }
+            replacement.escrowReads.certifyStepsFrom(transaction.getReceivedStepCount());
             replacement.markResultsReceived();
             replacement.setWriteForbidden(transaction.isWriteForbidden());
             unused = transaction;

@@ -191,8 +191,8 @@ public final class Transaction {
 
     /** Prepares a statement against the catalog that this transaction sees. It does not fix the snapshot. */
     public PreparedSql prepare(String text, List<? extends @Nullable SqlType> declaredTypes, ReadMode mode) {
-        Operation<PreparedSql> operation =
-                (transaction, sqlContext) -> site.sqlEngine.prepare(text, declaredTypes, transaction, sqlContext);
+        Operation<PreparedSql> operation = (transaction, sqlContext) ->
+                site.sqlEngine.prepareForClient(text, declaredTypes, transaction, sqlContext);
         RecordingTransaction current = recording == null ? null : catchUpWithLocks(mode);
         boolean isConfirmed = isStateConfirmed();
         try {

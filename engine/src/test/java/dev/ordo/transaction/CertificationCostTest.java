@@ -20,7 +20,7 @@ class CertificationCostTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, id <= i", "6000, id > i"})
+    @CsvSource({"20, id <= i", "6000, id > i", "100, id = i - i"})
     void watchesATableWhoseRangesAreCostlyToScan(int scanCount, String condition) {
         client.run("CREATE TABLE terms (id int PRIMARY KEY, document text)");
         client.run("INSERT INTO terms VALUES (0, repeat('x', 1000000))");

@@ -62,7 +62,7 @@ public final class PgServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (state.startupPermits.tryAcquire()) {
+                        if (state.pendingLogins.tryAdd(channel, System.nanoTime())) {
                             channel.pipeline().addLast(new StartupHandler(state, channel));
                             throttle.admitConnection(channel);
                         } else {

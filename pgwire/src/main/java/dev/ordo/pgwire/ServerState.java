@@ -22,7 +22,7 @@ final class ServerState {
     /** A process id is the site's id times this plus a counter, so that it names no session of another site. */
     private static final int PROCESS_IDS_PER_SITE = 1_000_000;
 
-    final Semaphore startupPermits;
+    final PendingLogins pendingLogins;
 
     private final int maxSessionCount;
 
@@ -58,7 +58,7 @@ final class ServerState {
         long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
         this.maxSessionCount = (int) Math.min(config.maxConnections(), descriptorCount * 5 / 8);
-        this.startupPermits = new Semaphore((int) Math.min(MAX_STARTUP_COUNT, descriptorCount / 8));
+        this.pendingLogins = new PendingLogins((int) Math.min(MAX_STARTUP_COUNT, descriptorCount / 8));
         this.largeMessageBudget = new Semaphore(
                 Math.clamp(Runtime.getRuntime().maxMemory() / 32, config.maxMessageBytes(), Integer.MAX_VALUE));
     }

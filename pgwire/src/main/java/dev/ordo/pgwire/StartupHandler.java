@@ -51,7 +51,7 @@ final class StartupHandler extends ConnectionHandler {
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         timeout.cancel(false);
-        server.startupPermits.release();
+        server.pendingLogins.remove(channel);
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The statements that the jobs of {@code pg_restore --jobs} send at the same time. */
 class ParallelRestoreTest extends ServerFixture {
@@ -26,6 +28,44 @@ class ParallelRestoreTest extends ServerFixture {
 
         assertThat(client.query("COMMIT")).startsWith("C:COMMIT");
         assertThat(client.queryRows("TABLE a")).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "CREATE PUBLICATION changes, C:COMMIT, 3",
+        "INSERT INTO a VALUES (7), E:40001, 7",
+        "ALTER TABLE a ADD CHECK (n > 1), E:40001, NULL"
+    })
+    void loadIsRepeatedUnlessItsTableHasChanged(String change, String expectedOutcome, String expectedSum)
+            throws IOException {
+        client.queryRows("CREATE TABLE a (n int)");
+        client.queryRows("BEGIN; TRUNCATE TABLE ONLY a");
+        client.add('Q', "COPY a FROM STDIN").copyData("1\n2\n").add('c').readUntilReady();
+        otherClient.queryRows(change);
+
+        assertThat(client.query("COMMIT")).startsWith(expectedOutcome);
+        assertThat(client.queryRows("SELECT sum(n) FROM a")).containsExactly(expectedSum);
+    }
+
+    /** pg_dump copies these dependencies into its archive, and they alone order the jobs. */
+    @Test
+    void membersDependOnTheirTables() throws IOException {
+        client.queryRows("""
+        CREATE TABLE tickets (seat_id int REFERENCES seats); CREATE INDEX ON tickets (seat_id);
+        ALTER TABLE tickets ADD CHECK (seat_id > 0) NOT VALID; CREATE PUBLICATION changes FOR TABLE tickets;
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_row BEFORE INSERT ON tickets FOR EACH ROW EXECUTE FUNCTION skip_row()""");
+
+        assertThat(client.queryRows(
+                        "SELECT classid::regclass, refclassid::regclass, refobjid::regclass, deptype FROM pg_depend"))
+                .contains(
+                        "pg_class|pg_class|tickets|a",
+                        "pg_constraint|pg_class|tickets|a",
+                        "pg_trigger|pg_class|tickets|a",
+                        "pg_publication_rel|pg_class|tickets|a",
+                        "pg_constraint|pg_class|seats|a",
+                        "pg_constraint|pg_class|seats_pkey|n",
+                        "pg_class|pg_constraint|seats_pkey|i");
     }
 
     @Test

@@ -21,7 +21,15 @@ public final class AccessControl {
     /** The role itself, PUBLIC, and all roles that it is a direct or indirect member of. */
     private final Set<Integer> roleOids = new HashSet<>(Set.of(Role.PUBLIC_OID));
 
+    private final boolean checksObjects;
+
     public AccessControl(Catalog catalog, Role role) {
+        this(catalog, role, true);
+    }
+
+    /** Without checksObjects, {@link #checkPrivilege(SchemaObject, Privilege)} checks only the schema. */
+    public AccessControl(Catalog catalog, Role role, boolean checksObjects) {
+        this.checksObjects = checksObjects;
         this.catalog = catalog;
         this.role = role;
         Deque<Integer> pendingOids = new ArrayDeque<>(List.of(role.oid()));
@@ -93,7 +101,7 @@ public final class AccessControl {
     /** Checks {@code privilege} on {@code object}, and USAGE on its schema. */
     public void checkPrivilege(SchemaObject object, Privilege privilege) {
         checkSchemaUsage(object);
-        if (!hasPrivilege(object, privilege)) {
+        if (checksObjects && !hasPrivilege(object, privilege)) {
             throw createPermissionError(object);
         }
     }

@@ -1,7 +1,5 @@
 package dev.ordo.sql.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PlannedExecution;
 import dev.ordo.sql.PreparedSql;
@@ -53,7 +51,7 @@ final class CachedStatement implements PreparedSql {
     private final long maxPlanBytes;
 
     /** Shared with the statements that describe later plans, so that none of them retains an outdated plan. */
-    private final AtomicReference<DescribedPlan> latestPlan;
+    private final AtomicReference<@Nullable DescribedPlan> latestPlan;
 
     CachedStatement(
             SqlEngine engine,
@@ -73,7 +71,7 @@ final class CachedStatement implements PreparedSql {
             List<SqlType> parameterTypes,
             StatementPlan plan,
             long maxPlanBytes,
-            AtomicReference<DescribedPlan> latestPlan) {
+            AtomicReference<@Nullable DescribedPlan> latestPlan) {
         this.engine = engine;
         this.text = text;
         this.statement = statement;
@@ -139,8 +137,12 @@ final class CachedStatement implements PreparedSql {
     /** Returns the most recent plan if it is valid for execution, else null. */
     @Nullable
     StatementPlan findValidPlan(Execution execution) {
-        PlanVersion current = requireNonNull(latestPlan.get()).version;
-        return current.isValidFor(execution) ? current.plan() : null;
+        DescribedPlan current = latestPlan.get();
+        return current != null && current.version.isValidFor(execution) ? current.version.plan() : null;
+    }
+
+    void discardPlan() {
+        latestPlan.set(null);
     }
 
     StatementPlan getPlan(Execution execution) {
@@ -148,8 +150,8 @@ final class CachedStatement implements PreparedSql {
     }
 
     private DescribedPlan getDescribedPlan(Execution execution) {
-        DescribedPlan current = requireNonNull(latestPlan.get());
-        if (current.version.isValidFor(execution) || isDdl()) {
+        DescribedPlan current = latestPlan.get();
+        if (current != null && (current.version.isValidFor(execution) || isDdl())) {
             return current;
         }
         StatementPlan plan = engine.getPlans().getPlan(text, parameterTypes, execution);

@@ -36,6 +36,7 @@ import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +208,8 @@ final class PlanCache implements StatementRunner {
     private TemplatePlan planTemplate(StatementTemplate template, Execution execution) {
         try {
             Statement statement = Parser.parseStatement(template.text()).statement();
-            List<SqlType> types = inferTypes(statement, template.types(), execution);
+            List<SqlType> types =
+                    inferTypes(statement, template.types(), known -> createPlanner(known, null, execution));
             StatementPlanner planner = createPlanner(types, null, execution);
             StatementPlan plan = plan(statement, planner);
             return plan instanceof DmlPlan && !planner.dependsOnLiterals()
@@ -220,11 +222,12 @@ final class PlanCache implements StatementRunner {
     }
 
     /** Returns types without unknowns. Plans are made from the result, so they are the same when it is declared. */
-    private List<SqlType> inferTypes(Statement statement, List<SqlType> types, Execution execution) {
+    private List<SqlType> inferTypes(
+            Statement statement, List<SqlType> types, Function<List<SqlType>, StatementPlanner> planners) {
         if (!types.contains(Types.UNKNOWN)) {
             return List.copyOf(types);
         }
-        StatementPlanner planner = createPlanner(types, null, execution);
+        StatementPlanner planner = planners.apply(types);
         plan(statement, planner);
         return planner.getParameterTypes().stream()
                 .map(type -> type.isUnknown() ? Types.TEXT : type)
@@ -233,6 +236,26 @@ final class PlanCache implements StatementRunner {
 
     private CachedStatement createStatement(
             String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
+        return createStatement(text, declaredTypes, types -> createPlanner(types, null, execution), execution);
+    }
+
+    /** Describes text although the role may not execute it. The result has no valid plan, so its execution checks the privileges. */
+    CachedStatement describeStatement(
+            String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
+        CachedStatement statement = createStatement(
+                text,
+                declaredTypes,
+                types -> createPlanner(types, null, execution).omitObjectPrivileges(),
+                execution);
+        statement.discardPlan();
+        return statement;
+    }
+
+    private CachedStatement createStatement(
+            String text,
+            List<? extends @Nullable SqlType> declaredTypes,
+            Function<List<SqlType>, StatementPlanner> planners,
+            Execution execution) {
         ParsedStatement parsed = Parser.parseStatement(text);
         if (parsed.parameterCount() > 0xFFFF) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
@@ -249,9 +272,9 @@ final class PlanCache implements StatementRunner {
                                     : Objects.requireNonNullElse(
                                             execution.getCatalog().findType(declared.oid()), declared));
         }
-        types = inferTypes(parsed.statement(), types, execution);
+        types = inferTypes(parsed.statement(), types, planners);
         return new CachedStatement(
-                engine, text, parsed.statement(), types, plan(parsed.statement(), types, null, execution), execution);
+                engine, text, parsed.statement(), types, plan(parsed.statement(), planners.apply(types)), execution);
     }
 
     private StatementPlanner createPlanner(

@@ -71,6 +71,22 @@ public final class SqlEngine {
         return plans.getStatement(text, declaredTypes, createExecution(transaction, context));
     }
 
+    /** As {@link #prepare}, but as in PostgreSQL, a missing privilege on a relation or a routine fails only the execution. */
+    public PreparedSql prepareForClient(
+            String text,
+            List<? extends @Nullable SqlType> declaredTypes,
+            KeyValueTransaction transaction,
+            ExecutionContext context) {
+        try {
+            return prepare(text, declaredTypes, transaction, context);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE) {
+                throw e;
+            }
+            return plans.describeStatement(text, declaredTypes, createExecution(transaction, context));
+        }
+    }
+
     /** Returns the query or modification that statement is, or from which it fills a new table. Otherwise returns null. */
     public static @Nullable DmlStatement findDml(PreparedSql statement) {
         return switch (statement.getStatement()) {

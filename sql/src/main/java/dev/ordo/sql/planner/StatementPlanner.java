@@ -57,6 +57,12 @@ public final class StatementPlanner {
         binder.memoryReservation = execution::reserveWorkingMemory;
     }
 
+    /** Omits the checks of the privileges on relations and routines. The plan must then never run. */
+    public StatementPlanner omitObjectPrivileges() {
+        binder.access = new AccessControl(binder.catalog, binder.access.getRole(), false);
+        return this;
+    }
+
     /** Returns the parameter types as the planned statement has determined them. */
     public List<SqlType> getParameterTypes() {
         return List.copyOf(binder.parameterTypes);

@@ -5,7 +5,10 @@ import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
+import dev.ordo.sql.catalog.ForeignKey;
+import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
@@ -25,7 +28,12 @@ final class DependencyCatalogs {
 
     private record DefaultEntry(int oid, ColumnEntry owner, SourceExpression expression) {}
 
-    private record Dependency(int classOid, int oid, int referencedOid, int referencedColumnId, char kind) {}
+    private record Dependency(int classOid, long oid, int referencedOid, int referencedColumnId, char kind) {
+        /** A key constraint has the oid of its index. */
+        boolean refersToConstraint() {
+            return classOid == SystemOids.PG_REWRITE || (kind == 'i' && oid == referencedOid);
+        }
+    }
 
     private DependencyCatalogs() {}
 
@@ -91,6 +99,7 @@ final class DependencyCatalogs {
                         .forEach(referenced -> dependencies.add(
                                 new Dependency(SystemOids.PG_PROC, object.oid(), referenced.oid(), 0, 'n')));
             } else if (object instanceof Table table) {
+                addMemberDependencies(catalog, table, dependencies);
                 for (CheckConstraint check : table.checks()) {
                     for (SchemaObject referenced : NameRewriter.findReferences(catalog, check.condition())) {
                         dependencies.add(
@@ -116,6 +125,43 @@ final class DependencyCatalogs {
         return dependencies;
     }
 
+    /** Without these, a parallel restore would create the members of table while it loads the rows. */
+    private static void addMemberDependencies(Catalog catalog, Table table, List<Dependency> dependencies) {
+        for (Index index : table.indexes()) {
+            dependencies.add(new Dependency(
+                    index.isConstraint() ? SystemOids.PG_CONSTRAINT : SystemOids.PG_CLASS,
+                    index.oid(),
+                    table.oid(),
+                    0,
+                    'a'));
+            if (index.isConstraint()) {
+                dependencies.add(new Dependency(SystemOids.PG_CLASS, index.oid(), index.oid(), 0, 'i'));
+            }
+        }
+        table.checks().stream()
+                .filter(check -> !check.isValidated())
+                .forEach(check ->
+                        dependencies.add(new Dependency(SystemOids.PG_CONSTRAINT, check.oid(), table.oid(), 0, 'a')));
+        for (ForeignKey key : table.foreignKeys()) {
+            dependencies.add(new Dependency(SystemOids.PG_CONSTRAINT, key.oid(), table.oid(), 0, 'a'));
+            dependencies.add(new Dependency(SystemOids.PG_CONSTRAINT, key.oid(), key.referencedTableOid(), 0, 'n'));
+            dependencies.add(new Dependency(SystemOids.PG_CONSTRAINT, key.oid(), key.referencedIndexOid(), 0, 'n'));
+        }
+        table.triggers()
+                .forEach(trigger ->
+                        dependencies.add(new Dependency(SystemOids.PG_TRIGGER, trigger.oid(), table.oid(), 0, 'a')));
+        for (Publication publication : Publication.listByTable(catalog, table.oid())) {
+            if (!publication.hasAllTables()) {
+                dependencies.add(new Dependency(
+                        SystemOids.PG_PUBLICATION_REL,
+                        PublicationCatalogs.getMemberOid(publication, table),
+                        table.oid(),
+                        0,
+                        'a'));
+            }
+        }
+    }
+
     private static SystemRelation createDepend() {
         return inPgCatalog(2608, "pg_depend", DependencyCatalogs::listDependencies)
                 .add("classid oid", Dependency::classOid)
@@ -123,7 +169,7 @@ final class DependencyCatalogs {
                 .addConstants("objsubid int4", 0)
                 .add(
                         "refclassid oid",
-                        (catalog, dependency) -> dependency.classOid() == SystemOids.PG_REWRITE
+                        (catalog, dependency) -> dependency.refersToConstraint()
                                 ? SystemOids.PG_CONSTRAINT
                                 : SystemOids.getClassOid(catalog, dependency.referencedOid()))
                 .add("refobjid oid", Dependency::referencedOid)

@@ -41,17 +41,18 @@ final class PublicationCatalogs {
         return builder.addConstants("pubviaroot bool", false).build();
     }
 
+    static long getMemberOid(Publication publication, Table table) {
+        return Integer.toUnsignedLong(Integer.reverse(publication.oid()) ^ table.oid());
+    }
+
     private static SystemRelation createPublicationRel() {
         return inPgCatalog(
-                        6106,
+                        SystemOids.PG_PUBLICATION_REL,
                         "pg_publication_rel",
                         catalog -> listMembers(catalog).stream()
                                 .filter(member -> !member.publication.hasAllTables())
                                 .toList())
-                .add(
-                        "oid oid",
-                        member ->
-                                Integer.toUnsignedLong(Integer.reverse(member.publication.oid()) ^ member.table.oid()))
+                .add("oid oid", member -> getMemberOid(member.publication, member.table))
                 .add("prpubid oid", member -> member.publication.oid())
                 .add("prrelid oid", member -> member.table.oid())
                 .addConstants("prqual pg_node_tree, prattrs int2vector", null)

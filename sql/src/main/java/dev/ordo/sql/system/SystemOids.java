@@ -28,6 +28,7 @@ final class SystemOids {
     static final int PG_NAMESPACE = 2615;
     static final int PG_REWRITE = 2618;
     static final int PG_PUBLICATION = 6104;
+    static final int PG_PUBLICATION_REL = 6106;
     static final int PG_TRIGGER = 2620;
 
     private SystemOids() {}

@@ -1,0 +1,40 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PreparedPrivilegesTest extends ServerFixture {
+    @BeforeEach
+    void setUnprivilegedRole() throws IOException {
+        client.queryRows("CREATE SCHEMA hidden; CREATE TABLE hidden.notes (id int); CREATE ROLE reader");
+        client.queryRows("SET ROLE reader");
+    }
+
+    @Test
+    void tablePrivilegesAreCheckedAtEachExecution() throws IOException {
+        client.queryRows("PREPARE clear AS DELETE FROM seats WHERE id = $1");
+        assertThat(client.query("EXECUTE clear(1)")).contains("E:42501");
+        assertThat(client.query("RESET ROLE; EXECUTE clear(1)")).contains("C:DELETE 1");
+        assertThat(client.query("SET ROLE reader; EXECUTE clear(1)")).contains("E:42501");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PREPARE p AS TABLE hidden.notes",
+                "TABLE seats",
+                "EXPLAIN TABLE seats",
+                "COPY seats TO STDOUT",
+                "COPY (TABLE seats) TO STDOUT",
+                "BEGIN; DECLARE c CURSOR FOR TABLE seats",
+                "BEGIN; DECLARE c CURSOR FOR SELECT * FROM seats LIMIT 1 FOR UPDATE"
+            })
+    void describedStatementNeverRuns(String statement) throws IOException {
+        assertThat(client.query(statement)).contains("E:42501").noneMatch(message -> message.matches("[Dd]:.*"));
+    }
+}
