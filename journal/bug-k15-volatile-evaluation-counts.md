@@ -13,6 +13,7 @@ MATERIALIZED was ignored.
 Fix: each follows PostgreSQL.
 
 Cost: `random() BETWEEN 0.4 AND 0.6` draws two numbers, and conditions do not reach the indexes inside a MATERIALIZED query.
-Below cluster version 4, such a statement is not replayed.
+Below cluster version 4, such a statement is not replayed. An unused column
+whose subquery reads a MATERIALIZED query is now evaluated, and can raise its error.
 
 Test: `side_effects.sql` in `ScriptedComparisonTest`.

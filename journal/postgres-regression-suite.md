@@ -7,45 +7,65 @@ the session's time zone. Neither corpus has DDL, routines or session settings.
 
 ## Method
 
-`src/test/regress` of PostgreSQL 15 ran statement by statement on Ordo and then on PostgreSQL 15.18, outside the project.
-A statement that Ordo refuses is skipped or rolled back on PostgreSQL, so both keep the same data and one gap does not
-change every later result. Each file had its own schema, and temporary tables became ordinary ones. Rows were compared
-as multisets, with column names and command tags. Files on replication, foreign data, tablespaces, large objects, planner
-statistics, roles and passwords, advisory locks, event triggers, psql and catalog sanity were left out; 199 remain.
+`src/test/regress` of PostgreSQL 15.18 ran statement by statement on that server and on Ordo, outside the project. A statement
+that fails on one is rolled back on the other, so both keep the same data. Each file had its own schema, and temporary
+tables became ordinary ones. Rows were compared as multisets, with column names and command tags, and then by order and notices.
+Files on replication, foreign data, tablespaces, large objects, planner statistics, partition plans, event triggers, psql and catalog
+sanity were left out. The run before 0.2.0 selected other files, and had 71 other results and 135 statements that only Ordo accepted.
 
-| Outcome of 39,457 statements | Before | After |
+| Outcome of 35,593 statements | At 784a217 | After the fixes |
 | --- | ---: | ---: |
-| The same result | 15,679 | 16,538 |
-| The same SQLSTATE, often for a table that neither server created | 9,532 | 9,590 |
-| 0A000 | 10,490 | 11,670 |
-| Both fail, with different SQLSTATEs | 622 | 364 |
-| Only Ordo fails, and not with 0A000 | 1,980 | 277 |
-| Only PostgreSQL fails | 178 | 135 |
-| `EXPLAIN`, or other rows from the system catalogs; not examined | 811 | 812 |
-| Other rows | 165 | 71 |
+| The same result | 16,455 | 16,459 |
+| The same SQLSTATE, often for a table that neither server created | 8,109 | 8,117 |
+| 0A000 | 9,520 | 9,526 |
+| Both fail, with different SQLSTATEs | 269 | 269 |
+| Only Ordo fails, and not with 0A000 | 244 | 243 |
+| Only PostgreSQL fails | 124 | 116 |
+| `EXPLAIN` (577), or other rows from the system catalogs (216) | 793 | 793 |
+| The same rows, with other notices or another order of ties | 14 | 14 |
+| Other rows | 65 | 56 |
 
-The 71 of that run:
+The fixes were [the digits of floats](bug-k12-float-digits.md) and [three missing checks](bug-k10-invalid-statements-accepted.md).
+The 90 catalog differences that were read concern storage details, internal objects, the text of definitions, generated index names and a
+visible `tableoid`.
 
-| Cause | Count |
+| Cause of the 56 other rows | Count |
 | --- | ---: |
-| `SHOW` of the isolation level and other transaction modes | 23 |
-| Digits of floats: `extra_float_digits`, `ln`, `to_char` | 9 |
-| Ties that the query leaves unordered | 8 |
-| The database's name, a table's file number, a sequence's reserved block | 9 |
-| A local time that MSK skipped in 2011 | 6 |
-| Documented: non-greedy groups 4, spacing of nested `json` 2, `right` at the lowest integer 1, functions in a cursor 1 | 8 |
-| `pg_typeof` of an untyped literal 2; the tag of `CREATE TABLE AS EXECUTE ... WITH NO DATA` 2 | 4 |
-| Joins and a subquery where, by the rules of SQL, PostgreSQL 15.18 is wrong | 3 |
-| `DISABLE TRIGGER ALL` | 1 |
+| `SHOW` gives the mode in effect: serializable, and not deferrable | 22 |
+| Functions that return `EXPLAIN` output | 12 |
+| Ties that the query leaves unordered | 12 |
+| A table's file number (5), the database's name, the temporary schema, a sequence's reserved block | 8 |
+| The tag of `CREATE TABLE AS EXECUTE ... WITH NO DATA`, which in PostgreSQL differs from that without `EXECUTE` | 2 |
 
-Fixed since, with cases in the comparison scripts but without another run of the suite: MSK, non-greedy groups, nested `json`
-and `pg_typeof`. `DISABLE TRIGGER ALL` is covered below. Real differences that remain: the digits of floats, the command tag,
-`right` at the lowest integer, where PostgreSQL overflows, and volatile functions in a cursor, which run for all rows at once.
-A statement that may write runs to completion, so a lazy cursor needs a statement snapshot that survives other statements.
-0A000 would refuse every cursor over a function without a volatility marker, although most return the right rows.
+| The 116 that only Ordo accepts | Count |
+| --- | ---: |
+| Options without an effect: storage parameters, `VACUUM` and `ANALYZE` options, `LEAKPROOF` | 29 |
+| Conflicts of `C` and `POSIX`, which sort alike, and `COLLATE` on an integer | 16 |
+| Routines whose bodies or parameters PostgreSQL checks further at creation, and an ambiguous `DROP PROCEDURE` | 19 |
+| Queries with a well-defined result: comparisons of `xid` and records, a new enum label, no overflow in `date_bin`, and others | 23 |
+| Settings with invalid names, and checks that `plpgsql.extra_errors` asks for and Ordo omits | 10 |
+| Malformed arguments of privilege, name and pattern functions | 7 |
+| DDL that PostgreSQL's implementation or grammar excludes, such as `CONCURRENTLY` in a block | 7 |
+| Changes of no row in a read-only transaction | 3 |
+| A blank line in COPY, and a trigger's conflict that depends on the order of the rows | 2 |
 
-The 277 include catalog columns and internal functions that Ordo lacks, built-in roles, statements in a block that
-`PREPARE TRANSACTION` had failed, and dates before 4713 BC. They fail, but with another SQLSTATE than 0A000.
+They stay accepted, because a refusal would break programs and protect no data.
+
+The PL/pgSQL tests and 40 files of PostgreSQL's development branch added 4,649 statements; two files ended early in a crash of 15.18.
+Of the 11 with other rows, 15.18 is wrong in seven, two have ties, and two follow a commit that only it refuses.
+
+The suite hardly counts the calls of volatile functions. 123 statements that do found [conditions](bug-volatile-condition-runs-for-rejected-rows.md),
+[set-returning calls](bug-set-returning-call-runs-before-limit.md) and [RETURNING](bug-returning-sees-last-sequence-value.md) at fault.
+
+## Differences that stay
+
+| Difference | Reason |
+| --- | --- |
+| `right` at the lowest integer; `age` in a repeated hour | PostgreSQL overflows, and gives `-1 mons +30 days 23:20:00` for 20 minutes |
+| `hashtext`; the last digit of transcendental functions | Stored indexes depend on the values, and PostgreSQL's depend on its platform |
+| `N'...'` keeps trailing spaces; a client's row limit does not stop a query with side effects | A change would silently drop data or writes of existing programs |
+| TRUNCATE under a cursor; `FOR UPDATE` in a read-only transaction; untyped parameters; arguments beside an infinite date | PostgreSQL only raises an error, and Ordo's result is consistent |
+| Volatile calls in `EXISTS`, in equal window calls, and in a set-returning SQL function under a limit | The counts follow from PostgreSQL's plans. Not attempted |
 
 ## Decisions
 
