@@ -54,7 +54,7 @@ They stay accepted, because a refusal would break programs and protect no data.
 The PL/pgSQL tests and 40 files of PostgreSQL's development branch added 4,649 statements; two files ended early in a crash of 15.18.
 Of the 11 with other rows, 15.18 is wrong in seven, two have ties, and two follow a commit that only it refuses.
 
-The suite hardly counts the calls of volatile functions. 123 statements that do found [conditions](bug-volatile-condition-runs-for-rejected-rows.md),
+The suite hardly counts the calls of volatile functions. 184 statements that do found [conditions](bug-volatile-condition-runs-for-rejected-rows.md),
 [set-returning calls](bug-set-returning-call-runs-before-limit.md) and [RETURNING](bug-returning-sees-last-sequence-value.md) at fault.
 
 ## Differences that stay

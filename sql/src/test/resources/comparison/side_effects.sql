@@ -188,3 +188,13 @@ select exists (select distinct take() from jobs), count_calls()
 with recursive r (n, v) as (select 1, 0 union all select n + 1, q.v from r left join (select take() v) q on true where n < 4) select * from r
 select id from jobs where take() > 0 and priority + 0.5 > 60
 select count_calls()
+-- An outer condition is tested before the side effects of a subquery.
+select id from (select * from jobs where take() > 0) q where id % 3 = 0 and priority::text = '30'
+select count_calls()
+select kind from jobs group by kind having take() > 0 and sum(priority) > 100
+select count_calls()
+select * from (select id, run_job(id) result from jobs) q where id = 2 and result > 0
+select count_calls()
+select * from (with c as materialized (select 1 a) select id, take(), (select a from c) from jobs) q where id = 2
+select count_calls()
+select * from (select id, run_job(id) from (select id from jobs order by id limit 2) first_jobs) q where id = 3

@@ -36,11 +36,13 @@ final class CommonTableBinder {
     private final List<CommonTables.Definition> definitions = new ArrayList<>();
     private final BitSet tableSlots = new BitSet();
     private final BitSet dependencies = new BitSet();
+    private final boolean hasMaterializedQuery;
     private Scope scope;
 
     CommonTableBinder(Binder binder, WithClause with, Scope outerScope, boolean isTopLevel) {
         this.binder = binder;
         this.scope = outerScope;
+        this.hasMaterializedQuery = with.expressions().stream().anyMatch(CommonTableExpression::isMaterialized);
         if (with.isRecursive()) {
             // Each name is visible in all of the clause, where it would otherwise denote a table of that name.
             for (CommonTableExpression expression : with.expressions()) {
@@ -260,10 +262,13 @@ final class CommonTableBinder {
         // A subquery in a result column may read a common table, which exists only while the operator is open.
         BoundQuery query = Source.collectSlots(body.getValues()).intersects(tableSlots) ? body.project(binder) : body;
         Plan plan = binder.planner.plan(query.source());
-        Source source = new Source.Planned(
+        Source.Planned source = new Source.Planned(
                 plan.withOperator(new CommonTables.With(definitions, plan.operator())),
                 query.source().outputs,
                 Source.subtract(Source.unite(query.source().dependencies, dependencies), tableSlots));
+        if (hasMaterializedQuery || binder.volatileSources.hasSideEffects(query.source())) {
+            source.pushdown = new FilterPushdown(query.source(), rows -> new CommonTables.With(definitions, rows));
+        }
         return new BoundQuery(source, query.columns());
     }
 }

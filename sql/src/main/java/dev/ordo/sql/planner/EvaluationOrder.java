@@ -11,6 +11,8 @@ import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Subquery;
 import dev.ordo.sql.function.Volatility;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +27,10 @@ final class EvaluationOrder {
     private static final Set<String> SESSION_STATE_FUNCTIONS =
             Set.of("nextval", "currval", "lastval", "setval", "current_setting", "set_config");
 
-    /** Unlike a division or a cast from text, these accept every value, apart from an overflow. */
-    private static final Set<String> CHEAP_FUNCTIONS = Set.of(
-            "= <> < <= > >= + - * || ~~ !~~ ~~* !~~* -> ->> @> <@ && ? lower upper length date_trunc".split(" ", -1));
+    /** Unlike a cast from text, these do not depend on the format of their input. */
+    private static final Set<String> CHEAP_FUNCTIONS =
+            Set.of("= <> < <= > >= + - * / % || ~~ !~~ ~~* !~~* -> ->> @> <@ && ? lower upper length date_trunc"
+                    .split(" ", -1));
 
     private EvaluationOrder() {}
 
@@ -90,17 +93,31 @@ final class EvaluationOrder {
                                 || value.getSlots().isEmpty());
             case Quantified test -> test.isMembershipTest();
             case Scalar.Slot _ -> true;
-            case Construct _ ->
-                !Construct.hasKind(value, Construct.Kind.OTHER)
-                        || value.getOperands().stream()
-                                .allMatch(operand -> operand.getSlots().isEmpty()
-                                        || operand.getType().category()
-                                                == value.getType().category());
+            case Construct _ -> value.getSlots().isEmpty() || !isParsingCast(value);
             default -> value.getSlots().isEmpty();
         };
         return isNodeCheap
                 && !dependsOnOrder(value)
                 && value.getOperands().stream().allMatch(EvaluationOrder::isCheap);
+    }
+
+    private static boolean isParsingCast(Scalar value) {
+        if (!Construct.hasKind(value, Construct.Kind.OTHER)
+                || value.getOperands().size() != 1) {
+            return false;
+        }
+        SqlType source = value.getOperand(0).getType().scalarType();
+        return value.getType().scalarType().category() != 'S'
+                && (source.category() == 'S' || source.isSameAs(Types.JSONB));
+    }
+
+    /** As {@link #orderConjuncts}, for the conditions that source has merged from its views and subqueries. */
+    static Source orderConditions(Source source, Binder binder) {
+        if (!(source instanceof Source.InnerJoin join)) {
+            return source;
+        }
+        List<Scalar> conditions = orderConjuncts(join.conditions, binder);
+        return conditions.equals(join.conditions) ? source : Source.InnerJoin.create(join.inputs, conditions);
     }
 
     /** Returns whether syntaxTree, which is not bound yet, may call a function that can observe a side effect. */

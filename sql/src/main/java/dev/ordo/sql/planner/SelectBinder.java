@@ -68,7 +68,8 @@ final class SelectBinder {
             throw Binder.createError(
                     SqlState.TOO_MANY_COLUMNS, "target lists can have at most %d entries", MAX_COLUMN_COUNT);
         }
-        source = source.filter(createBinder("WHERE").bindConjuncts(select.where()));
+        source = EvaluationOrder.orderConditions(
+                source.filter(createBinder("WHERE").bindConjuncts(select.where())), binder);
         List<Scalar> having = block.bindAt(SelectBlock.Position.HAVING, () -> bindHaving(select.having()));
         List<Integer> sortTargets = query.orderBy().stream()
                 .map(key -> findOrAddTarget(key.expression(), "ORDER BY"))
@@ -149,7 +150,8 @@ final class SelectBinder {
     private List<Scalar> bindHaving(@Nullable Expression condition) {
         return condition == null
                 ? List.of()
-                : Source.splitConjuncts(createBinder("HAVING").bindCondition(condition, "HAVING"));
+                : EvaluationOrder.orderConjuncts(
+                        Source.splitConjuncts(createBinder("HAVING").bindCondition(condition, "HAVING")), binder);
     }
 
     private int findOrAddTarget(Expression expression, String clauseName) {

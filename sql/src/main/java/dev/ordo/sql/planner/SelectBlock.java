@@ -104,9 +104,12 @@ final class SelectBlock {
     }
 
     boolean hasVolatileSetCall() {
-        return setCalls.stream()
-                .anyMatch(call -> call.function().definition().volatility() == Volatility.VOLATILE
-                        || call.arguments().stream().anyMatch(EvaluationOrder::hasSideEffects));
+        return setCalls.stream().anyMatch(SelectBlock::isVolatile);
+    }
+
+    private static boolean isVolatile(ProjectSet.SetCall call) {
+        return call.function().definition().volatility() == Volatility.VOLATILE
+                || call.arguments().stream().anyMatch(EvaluationOrder::hasSideEffects);
     }
 
     /** Expands input by calls. Those that take the result of another run in a later stage. */
@@ -125,7 +128,7 @@ final class SelectBlock {
             stage.forEach(call -> addedSlots.set(call.slot()));
             Plan plan = binder.planner.plan(source);
             binder.reserveDepth(1);
-            source = new Source.Planned(
+            Source.Planned expanded = new Source.Planned(
                     new Plan(
                             new ProjectSet(plan.operator(), stage, ordinalitySlot),
                             plan.rowCount() * 20,
@@ -135,6 +138,10 @@ final class SelectBlock {
                     source,
                     stage.stream().flatMap(call -> call.arguments().stream()).toList(),
                     addedSlots);
+            if (calls.stream().anyMatch(SelectBlock::isVolatile)) {
+                expanded.pushdown = new FilterPushdown(source, rows -> new ProjectSet(rows, stage, ordinalitySlot));
+            }
+            source = expanded;
         }
         return source;
     }

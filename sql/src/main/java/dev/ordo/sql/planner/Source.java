@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A logical producer of rows, for which {@link SourcePlanner} chooses operators. Sources compare by identity. */
 abstract sealed class Source {
@@ -245,12 +246,16 @@ abstract sealed class Source {
         }
     }
 
-    /** A source whose operators are already chosen, so that no condition can be pushed into it. */
+    /** A source whose operators are already chosen, so that only its pushdown can pass a condition into it. */
     static final class Planned extends Source {
         static final Source SINGLE_ROW =
                 new Planned(new Plan(Operators.ValuesScan.SINGLE_ROW, 1, 0, true, true), new BitSet(), new BitSet());
 
         final Plan plan;
+
+        /** Set if rows that a condition rejects must not reach the side effects in plan. */
+        @Nullable
+        FilterPushdown pushdown;
 
         Planned(Plan plan, BitSet outputs, BitSet dependencies) {
             super(outputs, List.of(), List.of());

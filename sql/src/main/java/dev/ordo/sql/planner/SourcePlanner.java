@@ -83,7 +83,10 @@ final class SourcePlanner {
             case Source.Sorted sorted -> new SortPlanner(binder, sorted, remaining).plan();
             case Source.Windowed windowed -> planWindow(windowed, remaining);
             case Source.Union union -> planUnion(union, remaining);
-            case Source.Planned planned -> planned.plan.withOrder(false).filter(filters);
+            case Source.Planned planned ->
+                planned.pushdown == null
+                        ? planned.plan.withOrder(false).filter(filters)
+                        : planned.pushdown.applyFilters(planned.plan.withOrder(false), filters, binder);
         };
         return gates.isEmpty() ? plan : plan.withOperator(new Operators.Gate(plan.operator(), toArray(gates)));
     }
