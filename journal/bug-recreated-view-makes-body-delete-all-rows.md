@@ -12,6 +12,6 @@ Fix: a drop first qualifies every column of the statement and writes its paramet
 anything else later. While it cannot be bound, `UnboundStatements` refuses to rename a column that it may name.
 
 Cost: such a migration gets 0A000, and must recreate the routine, as in PostgreSQL. So does dropping a called function in
-whose place an overload would run.
+whose place an overload would run; CASCADE then drops the routine.
 
 Test: `BodyMigrationTest`.

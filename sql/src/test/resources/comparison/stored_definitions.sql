@@ -245,3 +245,24 @@ select * from jobs
 create function count_jobs() returns bigint return (select count(*) from jobs) + (with jobs as (select 1) select count(*) from jobs)
 set search_path = pg_catalog
 select public.count_jobs()
+-- A quoted default keeps its value when its column gets another type.
+create schema quoted_defaults
+set search_path = quoted_defaults
+create table fares (price numeric default '1.5', code char(5) default 'a ', rate real default '0.1', steps numeric[] default '{2.5}',
+  starts_at timestamp default '2020-01-02 03:04', is_open boolean default 'y', seat_count integer default '007')
+alter table fares alter price type bigint using price * 100, alter code type text, alter rate type float8, alter steps type integer[],
+  alter starts_at type time, alter is_open type text, alter seat_count type text
+insert into fares default values returning price, code || '|', rate::text, steps::text, starts_at::text, is_open, seat_count
+create table offers (price numeric check (price > '0.5'), code char(3) check (code not in ('x ', 'y')),
+  starts_at timestamp check (starts_at >= '2019-01-01 10:00'))
+alter table offers alter price type bigint, alter code type text, alter starts_at type date
+insert into offers (price) values (0)
+insert into offers (code) values ('x')
+insert into offers (starts_at) values ('2019-01-01')
+insert into offers values (1, 'x ', '2019-01-02')
+-- CASCADE drops a body whose call would otherwise go to an overload.
+create function get_tax(amount integer) returns integer return 1
+create function get_total() returns integer return get_tax(1)
+create function get_tax(amount bigint) returns integer return 2
+drop function get_tax(integer) cascade
+select get_total()

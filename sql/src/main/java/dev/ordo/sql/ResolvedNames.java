@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param operators each operator, with as much of its operand types as its result depends on
  * @param rowTypeOids the relation of each cast to a row type
  * @param objectLiterals the values of the literals of type regclass or of an enum type
+ * @param literalTypes the type that each quoted literal is parsed as
  * @param fields the column that each field selection from a row type reads
  * @param implicitInsertColumns the columns that each INSERT without a column list fills, by the offset of its table
  * @param parameterReferences the form with {@code $n} of each name that denotes a parameter or its field
@@ -30,6 +31,7 @@ public record ResolvedNames(
         List<CallTarget> calls,
         Map<Integer, Integer> rowTypeOids,
         Map<Integer, Literal> objectLiterals,
+        Map<Integer, SqlType> literalTypes,
         Map<Integer, View.Dependency> fields,
         List<RowSource> rowSources,
         List<RecordExpansion> recordExpansions,

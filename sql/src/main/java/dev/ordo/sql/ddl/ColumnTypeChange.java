@@ -58,6 +58,11 @@ final class ColumnTypeChange {
             newTable = newTable.withColumn(change.column.withType(change.newType));
         }
         for (ColumnTypeChange change : changes) {
+            if (!isWidening(
+                    change.column.type().scalarType().withoutModifier(),
+                    change.newType.scalarType().withoutModifier())) {
+                newTable = new LiteralTypeKeeper(context, table, change.column).addCasts(newTable);
+            }
             change.checkValueSource(newTable);
         }
         newTable = rebindMembers(context, newTable);
@@ -151,7 +156,9 @@ final class ColumnTypeChange {
     }
 
     private void checkValueSource(Table newTable) {
-        SourceExpression valueSource = column.generation() != null ? column.generation() : column.defaultValue();
+        SourceExpression valueSource = column.generation() != null
+                ? column.generation()
+                : newTable.getColumn(column.id()).defaultValue();
         if (valueSource != null) {
             context.bind(newTable, valueSource, ExpressionKind.CHECK, newType);
         }

@@ -198,6 +198,13 @@ final class StoredDefinitionGuard {
                     ? null
                     : NameRewriter.createForRenames(oldCatalog, catalog).rewriteStatement(explicitText);
         }
+        if (text == null && statement instanceof DdlStatement.Drop drop && drop.cascade()) {
+            StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
+            context.sendNotice("drop cascades to " + AccessControl.describeKind(owner) + " " + owner.name());
+            new DropCommands(context, true).dropObject(owner);
+            guard.preserveDefinitions(statement);
+            return;
+        }
         if (text == null) {
             throw createRefusal(owner);
         }

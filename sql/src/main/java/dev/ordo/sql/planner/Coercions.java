@@ -102,6 +102,9 @@ final class Coercions {
                         .computeIfAbsent(position.offset(), _ -> new ArrayList<>())
                         .add(target.withoutModifier());
             }
+            if (position != null) {
+                binder.findNameRecorder().ifPresent(recorder -> recorder.recordLiteralType(position, target));
+            }
             Scalar folded = foldCast(constant, target, cast);
             if (position != null && folded instanceof Scalar.Constant literal) {
                 binder.findNameRecorder()

@@ -45,6 +45,7 @@ final class NameRecorder {
     private final List<ResolvedNames.CallTarget> calls = new ArrayList<>();
     private final Map<Integer, Integer> rowTypeOids = new TreeMap<>();
     private final Map<Integer, ResolvedNames.Literal> objectLiterals = new TreeMap<>();
+    private final Map<Integer, SqlType> literalTypes = new TreeMap<>();
     private final Map<Integer, View.Dependency> fields = new TreeMap<>();
     private final List<ResolvedNames.RowSource> rowSources = new ArrayList<>();
     private final List<ResolvedNames.RecordExpansion> recordExpansions = new ArrayList<>();
@@ -84,6 +85,7 @@ final class NameRecorder {
                 calls,
                 rowTypeOids,
                 objectLiterals,
+                literalTypes,
                 fields,
                 rowSources,
                 recordExpansions,
@@ -253,6 +255,10 @@ final class NameRecorder {
                 && (isEnum(source) ? target : source).scalarType().category() == 'S') {
             castEnumOids.add((isEnum(source) ? source : target).scalarType().oid());
         }
+    }
+
+    void recordLiteralType(SourcePosition position, SqlType type) {
+        literalTypes.put(position.offset(), type);
     }
 
     void recordLiteral(SourcePosition position, SqlType type, Object value) {
