@@ -52,9 +52,8 @@ final class EntrySkip {
         agreeingSiteIds.addAll(absentSiteIds);
     }
 
-    /** Returns log as replicas may read it. It still holds skipped entries, so a replica copies a checkpoint to pass one. */
-    static AppliedLog.DiskLog withholdVotedEntries(Path directory, long configuredSeqno, AppliedLog.DiskLog log)
-            throws IOException {
+    /** Returns log as replicas and the archive may read it. Release 0.2.0 did not record its skips, so a replica copies a checkpoint to pass one. */
+    AppliedLog.DiskLog withholdVotedEntries(Path directory, AppliedLog.DiskLog log) throws IOException {
         Set<Long> votedSeqnos = new HashSet<>(Set.of(configuredSeqno));
         try (var files = Files.newDirectoryStream(
                 directory, file -> file.getFileName().toString().matches("skip-\\d{1,18}"))) {
@@ -62,7 +61,8 @@ final class EntrySkip {
                     votedSeqnos.add(Long.parseLong(file.getFileName().toString().substring("skip-".length()))));
         }
         return (firstSeqno, lastSeqno, maxBytes) -> log.readEntries(firstSeqno, lastSeqno, maxBytes).stream()
-                .takeWhile(entry -> !votedSeqnos.contains(entry.seqno()))
+                .takeWhile(entry -> !votedSeqnos.contains(entry.seqno()) || skippedEntries.containsEntry(entry))
+                .map(this::filterEntry)
                 .toList();
     }
 

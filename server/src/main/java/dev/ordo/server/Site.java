@@ -167,10 +167,14 @@ final class Site implements Node, SiteMonitor.Source {
                 new EngineScheduler(scheduler, protocolThread),
                 new SecureRandom(),
                 recovery.getAdminFunctions());
+        EntrySkip skip = new EntrySkip(
+                directory.getPath(),
+                configuration.get(Setting.SKIP_SEQNO),
+                configuration.get(Setting.SKIP_ABSENT_SITES),
+                () -> listPeerIds(configuration.getSiteId()));
         AppliedLog appliedLog = AppliedLog.createOnDisk(
                 store.getPublishedSeqno(),
-                EntrySkip.withholdVotedEntries(
-                        directory.getPath(), configuration.get(Setting.SKIP_SEQNO), logStore::readAvailableEntries));
+                skip.withholdVotedEntries(directory.getPath(), logStore::readAvailableEntries));
         configuration
                 .get(Setting.ARCHIVE_DIRECTORY)
                 .ifPresent(archive -> closer.register(new Archiver(
@@ -195,11 +199,6 @@ final class Site implements Node, SiteMonitor.Source {
         closer.register(feed::close);
         network.getTransport().setReplicaHandler(feed);
 
-        EntrySkip skip = new EntrySkip(
-                directory.getPath(),
-                configuration.get(Setting.SKIP_SEQNO),
-                configuration.get(Setting.SKIP_ABSENT_SITES),
-                () -> listPeerIds(configuration.getSiteId()));
         pipeline = new ApplyPipeline(
                 engine,
                 store,

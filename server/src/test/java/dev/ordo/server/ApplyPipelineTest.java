@@ -10,7 +10,9 @@ import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.broadcast.Rejoin;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.replica.AppliedLog;
 import dev.ordo.statemachine.ClusterRecord;
+import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.MessageCodec;
@@ -21,6 +23,7 @@ import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -206,6 +209,19 @@ class ApplyPipelineTest {
             waitForPublication(SKIPPED_SEQNO + 1);
             pipeline.close();
         }
+    }
+
+    @Test
+    void archiveReadsASkippedEntryFromTheLogWithoutItsMessages() throws IOException {
+        Entry entry = new Entry(SKIPPED_SEQNO, 0, 0, new Payload(1, 1, 1, false, BARRIER_PAYLOAD));
+        AppliedLog.DiskLog log = skip.withholdVotedEntries(directory, (_, _, _) -> List.of(entry));
+        assertThat(log.readEntries(SKIPPED_SEQNO, SKIPPED_SEQNO, 1000)).isEmpty();
+
+        skip.skippedEntries.addEntry(entry);
+        assertThat(log.readEntries(SKIPPED_SEQNO, SKIPPED_SEQNO, 1000))
+                .singleElement()
+                .satisfies(archived ->
+                        assertThat(new DecodedEntry(archived).getMessages()).isEmpty());
     }
 
     @Test
