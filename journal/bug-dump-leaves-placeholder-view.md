@@ -14,4 +14,4 @@ Failed attempts: none.
 
 Cost: none.
 
-Test: `DumpRoundTripTest`.
+Test: `RestoreOrderTest.placeholderOfAViewHasTheUnlimitedTypeOfACharArray` and `standardBodyRunsUnderTheEmptySearchPathOfARestore`, and `DumpRoundTripTest`.

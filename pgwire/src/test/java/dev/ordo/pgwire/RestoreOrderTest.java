@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** pg_dump writes owners first, then rows, and grants last. */
 class RestoreOrderTest extends ServerFixture {
@@ -86,6 +88,99 @@ class RestoreOrderTest extends ServerFixture {
             assertThat(subscriber.query("COPY public.seats (id, coach) TO STDOUT"))
                     .contains("C:COPY 0");
         }
+    }
+
+    @Test
+    void indexOnAStandardBodyIsBuiltBeforeItsOwnerMayUseItsSchema() throws IOException {
+        client.queryRows("""
+                CREATE ROLE app; CREATE SCHEMA shop; ALTER TABLE seats OWNER TO app; CREATE TYPE shop.class AS ENUM ('1');
+                CREATE FUNCTION shop.negate(n int) RETURNS int IMMUTABLE RETURN -n;
+                CREATE FUNCTION shop.rank(n int) RETURNS int IMMUTABLE RETURN shop.negate(n) + (CAST('1' AS shop.class) IS NULL)::int""");
+        assertThat(client.query("CREATE UNIQUE INDEX ON seats (shop.rank(id))")).contains("C:CREATE INDEX");
+    }
+
+    @Test
+    void standardBodyNeedsUsageForAFunctionWithOtherPrivileges() throws IOException {
+        client.queryRows("""
+                CREATE ROLE app; CREATE SCHEMA shop;
+                CREATE FUNCTION shop.count_seats() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM seats);
+                CREATE FUNCTION read_count() RETURNS bigint RETURN shop.count_seats()""");
+        assertThat(client.query("SET ROLE app; SELECT read_count()")).contains("E:42501");
+    }
+
+    @Test
+    void viewOnAViewIsCreatedBeforeItsOwnerMayReadTheTable() throws IOException {
+        client.queryRows(
+                "CREATE ROLE app; CREATE VIEW free_seats AS SELECT id FROM seats; ALTER VIEW free_seats OWNER TO app");
+        assertThat(client.query("CREATE VIEW totals AS SELECT count(*) FROM free_seats"))
+                .contains("C:CREATE VIEW");
+        assertThat(client.query("SELECT * FROM totals")).contains("E:42501");
+        assertThat(client.query("CREATE TABLE copied AS SELECT * FROM totals")).contains("E:42501");
+    }
+
+    @Test
+    void checkDependsOnTheTableWhoseRowTypeItNames() throws IOException {
+        client.queryRows("CREATE TABLE orders (seat jsonb CHECK ((jsonb_populate_record(NULL::seats, seat)).id > 0))");
+        assertThat(client.queryRows(
+                        "SELECT classid::regclass FROM pg_depend WHERE refobjid = 'seats'::regclass AND deptype = 'n'"))
+                .containsExactly("pg_constraint");
+    }
+
+    /** This view stores no dependency on the key, as any of release 0.1.0. */
+    @ParameterizedTest
+    @ValueSource(strings = {"seats.id", "number", "1"})
+    void viewIsDefinedAfterThePrimaryKeyThatItGroupsBy(String key) throws IOException {
+        client.queryRows("CREATE VIEW totals AS SELECT id AS number, count(*) FROM seats GROUP BY " + key);
+        assertThat(client.queryRows(
+                        "SELECT refclassid::regclass FROM pg_depend WHERE classid = 'pg_rewrite'::regclass"))
+                .containsExactly("pg_constraint");
+    }
+
+    @Test
+    void dumpedTypeLiteralNamesItsSchema() throws IOException {
+        client.queryRows(
+                "CREATE TYPE fare AS ENUM ('full'); CREATE VIEW kinds AS SELECT 'fare'::regtype AS kind, '23'::regtype AS number; SET search_path = ''");
+        assertThat(client.queryRows("SELECT pg_get_viewdef('public.kinds'::regclass)")
+                        .getFirst())
+                .contains("'public.fare'");
+    }
+
+    @Test
+    void dumpedDefaultNeedsNoExtension() throws IOException {
+        client.queryRows("CREATE TABLE tickets (id uuid DEFAULT uuid_generate_v4())");
+        client.queryRows(BEGIN_DUMP);
+        assertThat(client.queryRows("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef"))
+                .containsExactly("gen_random_uuid()");
+    }
+
+    @Test
+    void primaryKeyIsAddedOnlineIfARewriteLacksMemory() throws IOException {
+        client.queryRows("CREATE TABLE documents (id int NOT NULL, content text)");
+        client.queryRows("INSERT INTO documents SELECT n, repeat('x', 100000) FROM generate_series(1, 100) n");
+        server.engine.limitMemory(4 << 20);
+        assertThat(client.query("ALTER TABLE documents ADD PRIMARY KEY (id)")).contains("C:ALTER TABLE");
+    }
+
+    @Test
+    void placeholderOfAViewHasTheUnlimitedTypeOfACharArray() throws IOException {
+        client.queryRows(
+                "ALTER TABLE seats ADD currency char(3); CREATE VIEW currencies AS SELECT array_agg(currency) FROM seats");
+        assertThat(
+                        client.queryRows(
+                                "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'currencies'::regclass"))
+                .containsExactly("bpchar[]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(WITH seats AS (SELECT * FROM seats) SELECT count(*) FROM seats)",
+                "(jsonb_populate_record(NULL::seats, '{\"id\": 1}')).id"
+            })
+    void standardBodyRunsUnderTheEmptySearchPathOfARestore(String body) throws IOException {
+        client.queryRows("CREATE FUNCTION get_one() RETURNS bigint RETURN " + body);
+        client.queryRows("SET search_path = ''");
+        assertThat(client.queryRows("SELECT public.get_one()")).containsExactly("1");
     }
 
     private static List<String> listCopiedColumns(WireClient session) throws IOException {

@@ -1,7 +1,13 @@
 package dev.ordo.sql.catalog;
 
+import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExportView {
     /** The triggers that stand for expressions are numbered from here, in the order of {@link #listGeneratedColumns}. */
     private static final int FIRST_TRIGGER_OID = 2_100_000_000;
+
+    private static final String UUID_ALIAS = "uuid_generate_v4";
 
     /** The kinds of client that copy tables. */
     public enum Client {
@@ -56,13 +64,35 @@ public final class ExportView {
                 if (client == Client.PG_DUMP) {
                     table = table.withTrigger(createTrigger(triggerOid, generated.column));
                 }
-                result = new Catalog(catalog.getVersion(), result.objects.withObject(table), catalog.sizes);
+                result = replaceTable(result, table);
             }
             triggerOid++;
+        }
+        if (client == Client.PG_DUMP) {
+            for (Table table : result.getObjects(Table.class)) {
+                result = replaceTable(result, table.mapExpressions(ExportView::replaceExtensionCalls));
+            }
         }
         cachedVersion = catalog.getVersion();
         cachedCatalog = result;
         return result;
+    }
+
+    private static Catalog replaceTable(Catalog catalog, Table table) {
+        return new Catalog(catalog.getVersion(), catalog.objects.withObject(table), catalog.sizes);
+    }
+
+    /** PostgreSQL has this alias only in an extension, which a dump does not create. */
+    private static SourceExpression replaceExtensionCalls(SourceExpression expression) {
+        if (!Ascii.toLowerCase(expression.text()).contains(UUID_ALIAS)) {
+            return expression;
+        }
+        TextEditor editor = new TextEditor(expression.text());
+        SyntaxTrees.findAll(Parser.parseExpression(expression.text()), Expression.FunctionCall.class).stream()
+                .filter(call ->
+                        call.name().schema() == null && call.name().name().equals(UUID_ALIAS))
+                .forEach(call -> editor.replaceName(call.name().position(), "gen_random_uuid"));
+        return Parser.parseExpression(editor.getText());
     }
 
     /** Returns the column of catalog for whose expression the trigger with triggerOid stands, or null. */

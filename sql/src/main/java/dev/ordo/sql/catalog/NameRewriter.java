@@ -112,9 +112,7 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
 
     private String rewriteText(TextEditor editor, Object tree, Predicate<List<Routine>> isCallRewritten) {
         for (TypeName type : SyntaxTrees.findAll(tree, TypeName.class)) {
-            if (type.name().schema() != null || Types.findByName(type.name().name()) == null) {
-                replaceName(editor, type.name(), catalog.findEnum(type.name(), searchPath));
-            }
+            replaceName(editor, type.name(), findEnum(type));
         }
         for (Expression.FunctionCall call : SyntaxTrees.findAll(tree, Expression.FunctionCall.class)) {
             List<Routine> routines = catalog.getRoutines(call.name(), searchPath);
@@ -153,7 +151,7 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
         }
     }
 
-    /** Rewrites the literals that are cast to regclass, or passed to a sequence function. */
+    /** Rewrites the literals that are cast to regclass or regtype, or passed to a sequence function. */
     private void rewriteRelationLiterals(TextEditor editor) {
         List<Token> tokens = editor.getTokens();
         for (int index = 0; index + 2 < tokens.size(); index++) {
@@ -162,13 +160,18 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
                             || (tokens.get(index + 1).is("as")
                                     && index >= 2
                                     && tokens.get(index - 2).is("cast")))
-                    && tokens.get(index + 2).text().equals("regclass")
+                    && Set.of("regclass", "regtype")
+                            .contains(tokens.get(index + 2).text())
                     && !tokens.get(index + 3).is("[");
             boolean isArgument = index >= 2
                     && SEQUENCE_FUNCTIONS.contains(tokens.get(index - 2).text())
                     && tokens.get(index - 1).is("(")
                     && tokens.get(index + 1).is(")");
-            if (token.kind() == Token.Kind.STRING && (isCast || isArgument)) {
+            if (token.kind() == Token.Kind.STRING
+                    && isCast
+                    && tokens.get(index + 2).text().equals("regtype")) {
+                rewriteTypeLiteral(editor, token);
+            } else if (token.kind() == Token.Kind.STRING && (isCast || isArgument)) {
                 Relation relation = catalog.findRelation(Parser.parseQualifiedName(token.text()), searchPath);
                 if (relation != null) {
                     String literal = Identifiers.quoteLiteral(Identifiers.quote(nameMapper.apply(relation)));
@@ -176,5 +179,25 @@ public record NameRewriter(Catalog catalog, List<String> searchPath, Function<Sc
                 }
             }
         }
+    }
+
+    private void rewriteTypeLiteral(TextEditor editor, Token literal) {
+        if (literal.text().matches("[-0-9\\s]*")) {
+            return; // An OID.
+        }
+        TypeName type = Parser.parseTypeName(literal.text());
+        EnumDefinition definition = findEnum(type);
+        if (definition != null) {
+            editor.replaceToken(
+                    literal,
+                    Identifiers.quoteLiteral(
+                            Identifiers.quote(nameMapper.apply(definition)) + (type.isArray() ? "[]" : "")));
+        }
+    }
+
+    private @Nullable EnumDefinition findEnum(TypeName type) {
+        return type.name().schema() != null || Types.findByName(type.name().name()) == null
+                ? catalog.findEnum(type.name(), searchPath)
+                : null;
     }
 }

@@ -118,6 +118,7 @@ public final class SchemaChangeDriver {
     private boolean isRetryable(SqlException failure) {
         return failure.state() == SqlState.SERIALIZATION_FAILURE
                 || failure.state() == SqlState.INSUFFICIENT_RESOURCES
+                || (failure.state() == SqlState.OUT_OF_MEMORY && phase == Phase.START)
                 || (failure.state() == SqlState.PROGRAM_LIMIT_EXCEEDED
                         && (phase == Phase.START || (phase == Phase.STEP && rowCount > 1)));
     }

@@ -6,6 +6,7 @@ import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.EnumDefinition;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
@@ -144,10 +145,14 @@ final class Binder {
 
     /** Makes this binder record what names denote. It then checks no privileges, so what it binds must never run. */
     NameRecorder startRecordingNames() {
-        Role role = access.getRole();
-        access = new AccessControl(catalog, new Role(role.oid(), role.name(), true, false, false, null, List.of()));
+        access = createUncheckedAccess();
         nameRecorder = new NameRecorder(this);
         return nameRecorder;
+    }
+
+    private AccessControl createUncheckedAccess() {
+        Role role = access.getRole();
+        return new AccessControl(catalog, new Role(role.oid(), role.name(), true, false, false, null, List.of()));
     }
 
     /** Returns the recorder of the text being bound, if its names are recorded. */
@@ -295,7 +300,9 @@ final class Binder {
 
     /** As in PostgreSQL, a stored definition needs USAGE on a routine's schema only when it is created. */
     void checkExecutePrivilege(Routine routine) {
-        if (definitionNesting == 0
+        // Any role can mark a body as a standard one, but gains nothing by a routine that it could copy from pg_proc.
+        boolean isStoredCall = definitionNesting > 0 || (isInStandardBody() && !routine.isSecurityDefiner());
+        if (!isStoredCall
                 || !access.hasPrivilege(routine, Privilege.EXECUTE)
                 || (!access.hasSchemaUsage(routine) && usesOldBehavior("a stored call in a schema without USAGE"))) {
             access.checkPrivilege(routine, Privilege.EXECUTE);
@@ -307,7 +314,9 @@ final class Binder {
         AccessControl outerAccess = access;
         List<String> outerSearchPath = searchPath;
         Variables outerVariables = variables;
-        if (nameRecorder == null) {
+        if (isViewQuery) {
+            access = createUncheckedAccess(); // The query is not run, and a restore grants privileges last.
+        } else if (nameRecorder == null) {
             access = new AccessControl(catalog, catalog.getRole(object.header().ownerOid()));
         }
         searchPath = definitionSearchPath;
@@ -328,10 +337,11 @@ final class Binder {
 
     /** Returns whether construct, which earlier releases accepted, is refused. A stored definition keeps its meaning. */
     boolean refusesConstruct(String construct) {
-        return isInStatementText()
-                && nameRecorder == null
-                && (variables == null || !variables.isInStandardBody())
-                && !usesOldBehavior(construct);
+        return isInStatementText() && nameRecorder == null && !isInStandardBody() && !usesOldBehavior(construct);
+    }
+
+    private boolean isInStandardBody() {
+        return variables != null && variables.isInStandardBody();
     }
 
     void addDependency(int oid, int columnId) {
@@ -345,6 +355,7 @@ final class Binder {
         if (isInStatementText()
                 && catalog.findObject(oid) instanceof SchemaObject object
                 && !access.hasSchemaUsage(object)
+                && !(object instanceof EnumDefinition && isInStandardBody())
                 && !usesOldBehavior(AccessControl.UNCHECKED_PRIVILEGE)) {
             access.checkSchemaUsage(object);
         }

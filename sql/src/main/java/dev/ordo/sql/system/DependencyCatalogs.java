@@ -3,6 +3,8 @@ package dev.ordo.sql.system;
 import static dev.ordo.sql.system.RelationBuilder.inPgCatalog;
 
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.ForeignKey;
@@ -94,23 +96,22 @@ final class DependencyCatalogs {
                 routine.parameters().stream()
                         .map(Routine.Parameter::defaultValue)
                         .filter(Objects::nonNull)
-                        .flatMap(value -> NameRewriter.findReferences(catalog, value).stream())
+                        .flatMap(value -> findReferences(catalog, value).stream())
                         .filter(referenced -> referenced.oid() != object.oid())
                         .forEach(referenced -> dependencies.add(
                                 new Dependency(SystemOids.PG_PROC, object.oid(), referenced.oid(), 0, 'n')));
             } else if (object instanceof Table table) {
                 addMemberDependencies(catalog, table, dependencies);
                 for (CheckConstraint check : table.checks()) {
-                    for (SchemaObject referenced : NameRewriter.findReferences(catalog, check.condition())) {
+                    for (SchemaObject referenced : findReferences(catalog, check.condition())) {
                         dependencies.add(
                                 new Dependency(SystemOids.PG_CONSTRAINT, check.oid(), referenced.oid(), 0, 'n'));
                     }
                 }
             } else if (object instanceof View view) {
-                view.dependencies().stream()
-                        .filter(read -> catalog.findIndex(read.oid()) != null)
-                        .forEach(primaryKey -> dependencies.add(
-                                new Dependency(SystemOids.PG_REWRITE, object.oid(), primaryKey.oid(), 0, 'n')));
+                GroupingKeys.listKeyOids(catalog, view)
+                        .forEach(keyOid ->
+                                dependencies.add(new Dependency(SystemOids.PG_REWRITE, object.oid(), keyOid, 0, 'n')));
                 view.dependencies().stream()
                         .filter(read -> catalog.findObject(read.oid()) != null)
                         .forEach(read -> dependencies.add(
@@ -118,7 +119,7 @@ final class DependencyCatalogs {
             }
         }
         for (DefaultEntry entry : listDefaults(catalog)) {
-            for (SchemaObject referenced : NameRewriter.findReferences(catalog, entry.expression())) {
+            for (SchemaObject referenced : findReferences(catalog, entry.expression())) {
                 dependencies.add(new Dependency(SystemOids.PG_ATTRDEF, entry.oid(), referenced.oid(), 0, 'n'));
             }
         }
@@ -160,6 +161,15 @@ final class DependencyCatalogs {
                         'a'));
             }
         }
+    }
+
+    private static List<SchemaObject> findReferences(Catalog catalog, SourceExpression expression) {
+        List<SchemaObject> references = new ArrayList<>(NameRewriter.findReferences(catalog, expression));
+        SyntaxTrees.findAll(expression, TypeName.class).stream()
+                .map(type -> catalog.findRowType(type, List.of()))
+                .filter(Objects::nonNull)
+                .forEach(references::add);
+        return references;
     }
 
     private static SystemRelation createDepend() {

@@ -1,0 +1,14 @@
+# A restored dump lacked an index on a RETURN body
+
+Status: fixed
+
+Found by: the independent test of operations at 784a217.
+
+Symptom: the index build failed with 42501, so the restored table accepted duplicates.
+
+Cause: the build runs as the table's owner, whose GRANT of USAGE comes last, and each call of a standard body checked USAGE for its names.
+
+Fix: such a body needs no USAGE for an enum, or for a routine without SECURITY DEFINER. Other names still do, because any role can mark a
+body as a standard one.
+
+Test: `RestoreOrderTest.indexOnAStandardBodyIsBuiltBeforeItsOwnerMayUseItsSchema`.
