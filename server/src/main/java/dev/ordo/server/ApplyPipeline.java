@@ -276,7 +276,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     /** Returns false if the pipeline is closed first. */
     private boolean awaitSkipVotes(Entry entry) {
-        skip.castVote();
+        skip.castVote(entry);
         while (!isClosed && !skip.listAwaitedSiteIds().isEmpty()) {
             Uninterruptibles.sleepUninterruptibly(VOTE_POLL_INTERVAL);
         }

@@ -30,6 +30,7 @@ final class EntrySkip {
     final FailedEntryFile failedEntry;
     final SkippedEntries skippedEntries;
 
+    private final AppliedEntryFile appliedEntry;
     private final Path voteFile;
     private final long configuredSeqno;
     private final Set<Integer> agreeingSiteIds = ConcurrentHashMap.newKeySet();
@@ -47,6 +48,7 @@ final class EntrySkip {
         this.peerIdSupplier = peerIdSupplier;
         voteFile = directory.resolve("skip-" + configuredSeqno);
         failedEntry = new FailedEntryFile(directory);
+        appliedEntry = new AppliedEntryFile(directory);
         skippedEntries = new SkippedEntries(directory);
         hasVoted = Files.exists(voteFile);
         agreeingSiteIds.addAll(absentSiteIds);
@@ -80,14 +82,19 @@ final class EntrySkip {
         return isSkipped(entry) ? SkippedEntries.removeMessages(entry) : entry;
     }
 
-    /** Records durably that this site has applied everything before the entry, and not the entry. */
-    void castVote() {
+    /** Records durably that this site has applied everything before entry, and not entry. */
+    void castVote(Entry entry) {
         if (!hasVoted && failedEntry.getSeqno() != configuredSeqno) {
             throw new IllegalStateException(
                     "this site has not failed at engine.skip_seqno=%d (failedSeqno=%d), so that entry may hold acknowledged commits; correct or remove the setting"
                             .formatted(configuredSeqno, failedEntry.getSeqno()));
         }
         try {
+            if (!hasVoted && appliedEntry.containsEntry(entry)) {
+                throw new IllegalStateException(
+                        "an earlier run has applied engine.skip_seqno=%d, so that entry may hold acknowledged commits; remove the setting, or delete file=%s to give them up"
+                                .formatted(configuredSeqno, appliedEntry.file));
+            }
             StateFile.writePortable(voteFile, Longs.toByteArray(configuredSeqno));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

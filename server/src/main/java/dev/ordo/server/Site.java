@@ -122,6 +122,8 @@ final class Site implements Node, SiteMonitor.Source {
                 : volatileWatermark.compareDisk(pastIncarnations, Files.getOwner(directory.getVoteFile()));
         recoveredLog.setRunRecord(runRecord == RunRecord.UNAVAILABLE ? lastRun.getRunRecord() : runRecord);
 
+        new AppliedEntryFile(directory.getPath())
+                .recordMarks(LogWatermark.readMarks(directory.getWatermarkDirectory()));
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(cleanStop::recordStop);
         closer.register(watermark::close);

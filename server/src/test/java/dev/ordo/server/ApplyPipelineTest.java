@@ -225,6 +225,22 @@ class ApplyPipelineTest {
     }
 
     @Test
+    void refusesToSkipAnEntryThatAnEarlierRunHasApplied() throws IOException {
+        pipeline.close();
+        for (long appliedSeqno : List.of(SKIPPED_SEQNO, SKIPPED_SEQNO - 1)) {
+            LogWatermark.Position position = new LogWatermark.Position(0, appliedSeqno);
+            new AppliedEntryFile(directory).recordMarks(List.of(new LogWatermark.Mark(position, position, false)));
+        }
+        new FailedEntryFile(directory).recordFailure(SKIPPED_SEQNO);
+        startPipeline(SKIPPED_SEQNO);
+        deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
+        skip.handleVote(2, Longs.toByteArray(SKIPPED_SEQNO));
+        skip.handleVote(3, Longs.toByteArray(SKIPPED_SEQNO));
+
+        assertThat(applyUntilFailure()).hasMessageContaining("an earlier run has applied engine.skip_seqno=13");
+    }
+
+    @Test
     void refusesToSkipAnEntryThatHasNotFailed() {
         deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
         skip.handleVote(2, Longs.toByteArray(SKIPPED_SEQNO));

@@ -1,0 +1,16 @@
+# engine.skip_seqno discarded an acknowledged commit
+
+Status: fixed
+
+Found by: the independent test of operations at 784a217.
+
+Symptom: after a crash, slow machines reported a large entry as stuck while they applied it again. The manual's steps then skipped its
+600,000 rows.
+
+Cause: a site voted for any entry on which it had hung, although an earlier run had applied it.
+
+Fix: each start keeps the watermark's applied position in `AppliedEntryFile`, and a site refuses to vote for an entry up to it.
+
+Cost: the watermark trails by about 5 ms, so it misses an entry if every site that applied it crashed within that time.
+
+Test: `ApplyPipelineTest.refusesToSkipAnEntryThatAnEarlierRunHasApplied`.
