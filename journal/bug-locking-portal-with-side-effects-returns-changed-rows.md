@@ -10,7 +10,7 @@ deleted since the first fetch. PostgreSQL 15 skips it.
 Cause: a portal tracks row versions only after a second execution, which would repeat the side effects.
 
 Fix: the first execution is undone before its first side effect. The query then runs once, as a cursor that computes each row when
-it is fetched, and compares its version before the select list runs. So does a query that calls a writing function.
+it is fetched. So does a query that calls a writing function.
 
 Cost: such a transaction is not replayed, unless a literal LIMIT is within the fetch size or the statement ends its transaction.
 

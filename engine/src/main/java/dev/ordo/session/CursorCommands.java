@@ -81,7 +81,13 @@ final class CursorCommands {
             block.markResultsReceived(); // It resumes a portal whose rows may still be held.
         }
         portal.fetchedCursor = cursor;
-        portal.result = new FetchResult(fetch, () -> cursor.nextRow(settings));
+        portal.result = new FetchResult(fetch, () -> {
+            @Nullable Object[] row = cursor.nextRow(settings);
+            if (row != null && fetch.isMove() && cursor.result instanceof QueryResult rows) {
+                rows.markRowSkipped();
+            }
+            return row;
+        });
         portal.isStreaming = cursor.isStreaming;
         return null;
     }

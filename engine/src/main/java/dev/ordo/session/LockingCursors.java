@@ -29,7 +29,7 @@ final class LockingCursors {
         PreparedSql declaration =
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
         Query syntax = (Query) query.getStatement();
-        // A skipped row must neither count toward a limit nor have effects.
+        // A skipped row must not count toward a limit, and a function runs only when its row is fetched.
         boolean hasLimit = syntax.limit() != null || syntax.offset() != null;
         QueryResult eager =
                 hasLimit ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
@@ -37,7 +37,7 @@ final class LockingCursors {
                 eager != null ? eager : transaction.declareVolatileCursor(declaration, cursor.parameters, true, mode);
         cursor.setResult(result);
         cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
-        // The plan of a lazy cursor compares the versions itself, before the row's functions can change them.
+        // The plan of a lazy cursor compares the versions itself.
         cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
         cursor.isStreaming = true;
     }

@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import com.google.common.collect.Sets;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
@@ -47,6 +48,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the nondeterministic inputs of a transaction's first execution, and captures them for replay. */
@@ -88,6 +90,12 @@ final class OriginContext implements ExecutionContext {
 
     /** By tag: sequence values drawn by an attempt that would have blocked, which its repetition uses first. */
     private @Nullable Map<Long, ArrayDeque<Long>> unusedSequenceValues;
+
+    /** The sequences for which a statement has restarted, to draw from a new block. */
+    private Set<Integer> redrawnSequenceOids = Set.of();
+
+    private @Nullable Catalog latestCatalog;
+    private long latestCatalogSeqno;
 
     /** The total duration of the captured statements. */
     private long executionNanos;
@@ -479,14 +487,18 @@ final class OriginContext implements ExecutionContext {
         if (committed == null || committed.generation() != sequence.generation()) {
             requireWorker(); // An attempt that is undone would leave a gap.
             value = recording.privateSequences.nextValue(sequence, committed);
+            if (committed == null) {
+                trackCreation(sequence, recording);
+            }
         } else {
             long tag = CapturedValues.getSequenceTag(sequence);
             ArrayDeque<Long> unused = unusedSequenceValues == null ? null : unusedSequenceValues.get(tag);
             value = capture(
                     tag,
-                    unused != null && !unused.isEmpty()
+                    unused != null && !unused.isEmpty() && !redrawnSequenceOids.contains(sequence.oid())
                             ? unused.removeFirst()
-                            : connection.site.sequences.nextValue(sequence, recording.getReadMode()));
+                            : connection.site.sequences.nextValue(
+                                    findLatestVersion(sequence, recording), recording.getReadMode()));
         }
         if (recording.isReplayable()) {
             recording.sequenceDraws.recordDraw(recording.getStepCount(), sequence.oid(), value, connection);
@@ -494,6 +506,24 @@ final class OriginContext implements ExecutionContext {
         connection.currentSequenceValues.put(sequence.oid(), value);
         connection.lastSequenceOid = sequence.oid();
         return value;
+    }
+
+    /** The blocks of an earlier version may hold values that a later setval has made available again. */
+    private Sequence findLatestVersion(Sequence sequence, RecordingTransaction recording) {
+        long publishedSeqno = connection.site.store.getPublishedSeqno();
+        if (publishedSeqno == recording.getSnapshotSeqno()) {
+            return sequence;
+        }
+        if (latestCatalog == null || latestCatalogSeqno != publishedSeqno) {
+            latestCatalog = connection.site.readLatest(recording.getReadMode(), connection.site.catalogStore::load);
+            latestCatalogSeqno = publishedSeqno;
+        }
+        return latestCatalog.findObject(sequence.oid()) instanceof Sequence latest ? latest : sequence;
+    }
+
+    private void trackCreation(Sequence sequence, RecordingTransaction recording) {
+        recording.privateSequences.addCreationUndo(
+                sequence.oid(), () -> connection.currentSequenceValues.remove(sequence.oid()));
     }
 
     /** Lets {@link #undoStatement} restore {@code currval} and {@code lastval}. */
@@ -539,6 +569,34 @@ final class OriginContext implements ExecutionContext {
     public void reportSetval(Sequence sequence) {
         if (transaction instanceof RecordingTransaction recording) {
             recording.privateSequences.recordSetval(sequence);
+            Sequence committed = findInSnapshot(sequence, recording);
+            if (committed == null) {
+                trackCreation(sequence, recording);
+            } else {
+                checkDrawIsLatest(committed);
+            }
+        }
+    }
+
+    /** Restarts a statement such as {@code setval(s, nextval(s) + 9)} if another site has reserved values after those that it drew. */
+    private void checkDrawIsLatest(Sequence sequence) {
+        long tag = CapturedValues.getSequenceTag(sequence);
+        Long drawn = connection.currentSequenceValues.get(sequence.oid());
+        if (drawn == null
+                || redrawnSequenceOids.contains(sequence.oid())
+                || IntStream.range(0, capturedLength / 2).noneMatch(index -> capturedValues[2 * index] == tag)) {
+            return;
+        }
+        requireWorker();
+        if (effects.canRestartSilently()
+                && connection.site.sequences.dropOvertakenBlocks(
+                        sequence,
+                        drawn,
+                        SequenceRecall.readLatestCounter(connection.site, sequence)
+                                .lastValue())) {
+            redrawnSequenceOids =
+                    Sets.union(redrawnSequenceOids, Set.of(sequence.oid())).immutableCopy();
+            throw StatementAbort.forOutdatedSnapshot();
         }
     }
 

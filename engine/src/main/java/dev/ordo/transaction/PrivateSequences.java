@@ -1,5 +1,7 @@
 package dev.ordo.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -41,6 +43,7 @@ final class PrivateSequences {
     /** The generations that setval has created, by sequence oid. */
     private final Map<Integer, RangeSet<Integer>> setvalGenerationsByOid = new HashMap<>();
 
+    private final Map<Integer, Runnable> creationUndosByOid = new HashMap<>();
     private final Map<Integer, Long> drawCountsByOid = new HashMap<>();
 
     PrivateSequences(SiteServices site, RecordingTransaction transaction) {
@@ -56,7 +59,9 @@ final class PrivateSequences {
     long nextValue(Sequence sequence, @Nullable Sequence committed) {
         byte[] counterKey = CatalogKeys.encodeCounterKey(sequence.oid());
         long tag = CapturedValues.getSequenceTag(sequence);
-        if (committed != null && !committed.isCyclic() && !transaction.isWritten(counterKey)) {
+        if (committed != null
+                && (!committed.isCyclic() || hasSameCycle(committed, sequence))
+                && !transaction.isWritten(counterKey)) {
             Long reserved = findReservedValue(sequence, committed);
             if (reserved != null) {
                 return reserved;
@@ -73,6 +78,19 @@ final class PrivateSequences {
         long value = SequenceStore.reserve(transaction, sequence, 1).firstValue();
         positionsByTag.put(tag, new Position(sequence, committed, firstCounter, value));
         return value;
+    }
+
+    private static boolean hasSameCycle(Sequence cyclic, Sequence altered) {
+        return altered.isCyclic() && altered.minValue() == cyclic.minValue() && altered.maxValue() == cyclic.maxValue();
+    }
+
+    /** Has action run if the creation of the sequence with oid is undone, after which another may get that oid. */
+    void addCreationUndo(int oid, Runnable action) {
+        creationUndosByOid.put(oid, action);
+    }
+
+    List<Runnable> listCreationUndos() {
+        return List.copyOf(creationUndosByOid.values());
     }
 
     void recordSetval(Sequence sequence) {
@@ -116,6 +134,7 @@ final class PrivateSequences {
     void clearPositions() {
         positionsByTag.clear();
         setvalGenerationsByOid.clear();
+        creationUndosByOid.clear();
     }
 
     /** Returns null if committed has no value left in the range of sequence. */
@@ -177,10 +196,15 @@ final class PrivateSequences {
         }
     }
 
+    /** Tells a sequence that no longer exists from a dropped one, which a further rollback may restore. */
+    private boolean isCreationUndone(int oid) {
+        return !transaction.isWritten(CatalogKeys.encodeObjectKey(oid));
+    }
+
     /** After a rollback of writes, writes the counters again that it has set back without undoing their sequences' changes. */
     @SuppressWarnings("FutureReturnValueIgnored") // A skip takes effect at this site at once.
     void restoreCounters() {
-        if (positionsByTag.isEmpty() && setvalGenerationsByOid.isEmpty()) {
+        if (positionsByTag.isEmpty() && setvalGenerationsByOid.isEmpty() && creationUndosByOid.isEmpty()) {
             return;
         }
         ReadMode mode = transaction.getReadMode();
@@ -195,7 +219,8 @@ final class PrivateSequences {
                 Sequence current =
                         catalog.findObject(position.sequence().oid()) instanceof Sequence found ? found : null;
                 if (current == null
-                        || current.generation() < position.sequence().generation()) {
+                        ? isCreationUndone(position.sequence().oid())
+                        : current.generation() < position.sequence().generation()) {
                     positionsByTag.remove(CapturedValues.getSequenceTag(position.sequence()));
                     if (current != null && transaction.isWritten(CatalogKeys.encodeCounterKey(current.oid()))) {
                         inheritPosition(current, position, unrecorded);
@@ -207,12 +232,22 @@ final class PrivateSequences {
             for (Message.SkipSequenceValues skip : createSkips(skippedPositions)) {
                 site.sequences.submitSkip(skip);
             }
-            setvalGenerationsByOid.forEach((oid, generations) -> generations.remove(Range.greaterThan(
-                    catalog.findObject(oid) instanceof Sequence current ? current.generation() : -1)));
+            setvalGenerationsByOid.forEach((oid, generations) -> {
+                if (catalog.findObject(oid) instanceof Sequence current) {
+                    generations.remove(Range.greaterThan(current.generation()));
+                } else if (isCreationUndone(oid)) {
+                    generations.clear();
+                }
+            });
+            for (int oid : List.copyOf(creationUndosByOid.keySet())) {
+                if (isCreationUndone(oid)) {
+                    requireNonNull(creationUndosByOid.remove(oid)).run();
+                }
+            }
             for (Position position : positionsByTag.values()) {
-                Sequence current = catalog.getObject(position.sequence().oid(), Sequence.class);
                 SequenceStore.Counter counter = new SequenceStore.Counter(position.lastValue(), true);
                 if (transaction.isRecording()
+                        && catalog.findObject(position.sequence().oid()) instanceof Sequence current
                         && current.generation() == position.sequence().generation()
                         && !counter.equals(SequenceStore.readCounter(unrecorded, current))) {
                     SequenceStore.writeCounter(transaction, current, counter);

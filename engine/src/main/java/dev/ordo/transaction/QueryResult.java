@@ -5,7 +5,9 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.statemachine.BufferedResult;
 import dev.ordo.statemachine.SessionEffects;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@link Transaction#execute}. Most results are buffered; a large one streams the rest of its rows. */
@@ -15,6 +17,7 @@ public final class QueryResult implements StatementResult {
     private final @Nullable StatementResult remainder;
     private final long bufferedBytes;
     private int nextRowIndex;
+    private @Nullable BitSet skippedRowIndexes;
     private @Nullable BufferedResult replayed;
 
     /** Null, or the equal result of an earlier execution, from which the client fetches. */
@@ -95,9 +98,27 @@ public final class QueryResult implements StatementResult {
         return buffered.replayEffects().notices();
     }
 
-    /** Returns the buffered rows that {@link #nextRow} has returned. */
+    /** Returns the buffered rows that {@link #nextRow} has returned, without the skipped ones. */
     List<@Nullable Object[]> getFetchedRows() {
-        return buffered.rows().subList(0, (original != null ? original : this).nextRowIndex);
+        if (original != null) {
+            return original.getFetchedRows();
+        }
+        List<@Nullable Object[]> rows = buffered.rows().subList(0, nextRowIndex);
+        BitSet skipped = skippedRowIndexes;
+        return skipped == null
+                ? rows
+                : IntStream.range(0, rows.size())
+                        .filter(index -> !skipped.get(index))
+                        .mapToObj(rows::get)
+                        .toList();
+    }
+
+    /** Notes that the client will not receive the row that {@link #nextRow} has just returned. */
+    public void markRowSkipped() {
+        if (isBuffered()) {
+            skippedRowIndexes = skippedRowIndexes != null ? skippedRowIndexes : new BitSet();
+            skippedRowIndexes.set(nextRowIndex - 1);
+        }
     }
 
     void setOriginal(QueryResult earlier) {

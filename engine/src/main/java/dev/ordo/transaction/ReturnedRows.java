@@ -15,14 +15,17 @@ import dev.ordo.sql.executor.IndexLayout;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -103,6 +106,12 @@ final class ReturnedRows {
     private Set<byte[]> collectReadRowKeys() {
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         List<RecordingTransaction.StepEnd> steps = transaction.getSteps();
+        NavigableMap<byte[], byte[]> ownEntries = new TreeMap<>(Arrays::compareUnsigned);
+        for (Write write : transaction.getWrites(0, getWriteCount(stepIndex))) {
+            if (write.value() != null) {
+                ownEntries.put(write.key(), write.value());
+            }
+        }
         int readStart = stepIndex == 0 ? 0 : steps.get(stepIndex - 1).readEnd();
         for (Read read :
                 transaction.getReads().subList(readStart, steps.get(stepIndex).readEnd())) {
@@ -116,13 +125,14 @@ final class ReturnedRows {
             } else if (isOfTable && read.candidateKeys() != null) {
                 keys.addAll(read.candidateKeys());
             } else if (isOfTable || table.indexes().stream().anyMatch(index -> index.storageId() == storageId)) {
-                addScannedRowKeys(read, isOfTable, keys);
+                addScannedRowKeys(read, isOfTable, ownEntries, keys);
             }
         }
         return keys;
     }
 
-    private void addScannedRowKeys(Read read, boolean isOfTable, Set<byte[]> keys) {
+    private void addScannedRowKeys(
+            Read read, boolean isOfTable, NavigableMap<byte[], byte[]> ownEntries, Set<byte[]> keys) {
         byte[] prefix = TableLayout.encodePrefix(table.storageId());
         byte[] end = read.end() != null ? read.end() : Arrays.copyOf(read.key(), read.key().length + 1);
         if (read.rowCount() > RangeValidation.MAX_SCANNED_ROW_COUNT
@@ -137,6 +147,9 @@ final class ReturnedRows {
                                 : IndexLayout.decodeRowKey(prefix, entries.getKey(), entries.getValue()));
             }
         }
+        ownEntries
+                .subMap(read.key(), end)
+                .forEach((key, value) -> keys.add(isOfTable ? key : IndexLayout.decodeRowKey(prefix, key, value)));
     }
 
     /** Counts the equal projections, to the table's columns in the result, of the returned rows and of the rows that were read. */

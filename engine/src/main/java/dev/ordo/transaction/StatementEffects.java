@@ -96,6 +96,10 @@ final class StatementEffects {
         return StatementAbort.forOutdatedSnapshot();
     }
 
+    boolean canRestartSilently() {
+        return isRunning && isRestartable && sentNotices.isEmpty() && restartCount < MAX_RESTART_COUNT;
+    }
+
     /** Ends an attempt with abort, and returns whether another may follow. */
     boolean abortAttempt(StatementAbort abort) {
         isRunning = false;

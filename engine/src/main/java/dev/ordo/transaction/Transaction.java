@@ -506,6 +506,7 @@ public final class Transaction {
             throw WouldBlockException.INSTANCE;
         }
         List<Message.SkipSequenceValues> skips = current.privateSequences.listRollbackSkips();
+        List<Runnable> creationUndos = current.privateSequences.listCreationUndos();
         CompletableFuture<Long> outcome;
         try {
 
@@ -530,9 +531,13 @@ public final class Transaction {
             rollback();
             return CompletableFuture.failedFuture(e);
         }
-        if (!skips.isEmpty()) {
-            sequenceRollback =
-                    () -> connection.skipSequenceValues(skips, outcome.handle((_, failure) -> failure != null));
+        if (!skips.isEmpty() || !creationUndos.isEmpty()) {
+            sequenceRollback = () -> {
+                connection.skipSequenceValues(skips, outcome.handle((_, failure) -> failure != null));
+                if (outcome.isCompletedExceptionally()) {
+                    creationUndos.forEach(Runnable::run);
+                }
+            };
         }
         recording = null;
         isEnded = true;
@@ -593,6 +598,7 @@ public final class Transaction {
         if (recording != null) {
             connection.skipSequenceValues(
                     recording.privateSequences.listRollbackSkips(), CompletableFuture.completedFuture(true));
+            recording.privateSequences.listCreationUndos().forEach(Runnable::run);
             recording.releaseSnapshot();
             recording.releaseResources();
             recording = null;

@@ -38,6 +38,16 @@ class SetvalRollbackTest {
     }
 
     @Test
+    void rangeReservationFollowsTheValuesOfOtherSites() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("1");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("33");
+
+        assertThat(client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 9)"))
+                .containsExactly("74");
+    }
+
+    @Test
     void recallTakesBackOnlyTheUnusedEndOfTheLastBlock() {
         client.run("CREATE SEQUENCE tickets");
         assertThat(client.run(NEXTVAL_QUERY)).containsExactly("1");

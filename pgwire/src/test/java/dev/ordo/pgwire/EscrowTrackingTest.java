@@ -50,6 +50,27 @@ class EscrowTrackingTest extends ServerFixture {
     }
 
     @Test
+    void rowThatACursorMovesPastIsNotRead() throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT id, sold FROM seats; MOVE 1 IN c");
+        client.queryRows("UPDATE seats SET sold = 0");
+        otherClient.queryRows(OTHER_SALE);
+
+        assertThat(client.queryRows("COMMIT; " + READ)).containsExactly("0");
+    }
+
+    @Test
+    void rowThatIsReadThroughAnOwnIndexEntryKeepsConcurrentSales() throws IOException {
+        client.queryRows(
+                "INSERT INTO seats VALUES (2, 0); UPDATE seats SET next_id = id; CREATE INDEX ON seats (next_id, sold)");
+        client.queryRows("BEGIN; UPDATE seats SET next_id = 3 - next_id; SELECT sold FROM seats WHERE next_id = 2");
+        client.queryRows("UPDATE seats SET sold = 1 WHERE id = 1");
+        otherClient.queryRows(OTHER_SALE);
+
+        String expected = client.query("COMMIT").contains("C:COMMIT") ? "6" : "5";
+        assertThat(client.queryRows(READ)).containsExactly(expected);
+    }
+
+    @Test
     void keyChangeByATriggerHasTheReadCertified() throws IOException {
         client.queryRows("""
                 CREATE FUNCTION move_seat() RETURNS trigger LANGUAGE plpgsql

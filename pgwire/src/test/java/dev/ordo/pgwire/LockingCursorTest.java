@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A row that its transaction changes ahead of a locking cursor is not returned, does not count, and has no effects. */
+/** A row that its transaction changes ahead of a locking cursor is not returned, and does not count. */
 class LockingCursorTest extends ServerFixture {
     @BeforeEach
     void insertSeats() throws IOException {
@@ -39,10 +39,22 @@ class LockingCursorTest extends ServerFixture {
     }
 
     @Test
-    void lockingPortalReturnsTheRowsThatItsOwnFunctionUpdates() throws IOException {
-        fetchAroundDeletion("SELECT sell_seat(id) FROM seats ORDER BY id + sold FOR UPDATE");
+    void selectListRunsForASkippedRowToo() throws IOException {
+        fetchAroundDeletion("SELECT nextval('calls') FROM seats ORDER BY id + sold FOR UPDATE");
+    }
 
-        assertThat(client.queryRows("COMMIT; SELECT sold FROM seats")).containsExactly("1", "1", "1");
+    @ParameterizedTest
+    @ValueSource(strings = {"free_seats", "(SELECT * FROM free_seats)"})
+    void rowsOfAViewOrSubqueryAreLocked(String relation) throws IOException {
+        client.queryRows("CREATE VIEW free_seats AS SELECT id + 0 AS id FROM seats WHERE sold = 0");
+
+        fetchAroundDeletion("SELECT id FROM " + relation + " s ORDER BY id FOR UPDATE OF s");
+    }
+
+    @Test
+    void rowsOfAWithQueryAreNotLocked() throws IOException {
+        fetchAroundDeletion(
+                "WITH third AS (SELECT id FROM seats WHERE id = 3) SELECT s.id FROM seats s, third ORDER BY s.id FOR UPDATE");
     }
 
     @ParameterizedTest

@@ -16,6 +16,16 @@ class PreparedPrivilegesTest extends ServerFixture {
     }
 
     @Test
+    void searchPathSkipsASchemaWithoutUsage() throws IOException {
+        otherClient.queryRows("CREATE VIEW notes AS SELECT 7 AS id; GRANT SELECT ON notes, hidden.notes TO reader");
+        assertThat(client.queryRows("SET search_path = hidden, public; TABLE notes; SELECT current_schema"))
+                .containsExactly("7", "public");
+
+        otherClient.queryRows("GRANT USAGE ON SCHEMA hidden TO reader");
+        assertThat(client.queryRows("TABLE notes; SELECT current_schema")).containsExactly("hidden");
+    }
+
+    @Test
     void tablePrivilegesAreCheckedAtEachExecution() throws IOException {
         client.queryRows("PREPARE clear AS DELETE FROM seats WHERE id = $1");
         assertThat(client.query("EXECUTE clear(1)")).contains("E:42501");

@@ -49,6 +49,41 @@ class SequenceCounterTest extends ServerFixture {
     }
 
     @Test
+    void olderTransactionDrawsAfterACommittedSetval() throws IOException {
+        client.queryRows("BEGIN; TABLE seats");
+        otherClient.queryRows("SELECT setval('tickets', 1)");
+
+        assertThat(client.queryRows(NEXT + "; COMMIT; " + NEXT)).containsExactly("2", "3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER SEQUENCE tickets CYCLE; COMMIT; BEGIN; ALTER SEQUENCE tickets OWNED BY seats.id; %s; ROLLBACK",
+                "BEGIN; ALTER SEQUENCE tickets RESTART; SAVEPOINT x; %s; DROP SEQUENCE tickets; SAVEPOINT y; DELETE FROM seats; ROLLBACK TO y; ROLLBACK TO x"
+            })
+    void undoneChangeThatKeepsTheCounterRepeatsNoValue(String script) throws IOException {
+        assertThat(client.queryRows(script.replace("%s", NEXT) + "; " + NEXT))
+                .hasSize(2)
+                .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO s"})
+    void currvalForgetsASequenceWhoseCreationIsUndone(String rollback) throws IOException {
+        client.queryRows("BEGIN; SAVEPOINT s; CREATE SEQUENCE discarded; SELECT nextval('discarded'); " + rollback);
+
+        assertThat(client.query("CREATE SEQUENCE other; SELECT currval('other')"))
+                .contains("E:55000");
+    }
+
+    @Test
+    void rangeReservationAtTheOnlySiteLeavesNoGap() throws IOException {
+        assertThat(client.queryRows("SELECT setval('tickets', nextval('tickets') + 9)"))
+                .containsExactly("11");
+    }
+
+    @Test
     void rollbackOfRestartUndoesLaterValues() throws IOException {
         client.queryRows("BEGIN; SAVEPOINT s; " + SETVAL + "; ROLLBACK TO s; ALTER SEQUENCE tickets RESTART 500; "
                 + NEXT + "; ROLLBACK");

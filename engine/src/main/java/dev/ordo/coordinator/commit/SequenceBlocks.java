@@ -94,6 +94,21 @@ public final class SequenceBlocks {
         }
     }
 
+    /** Drops this site's values of sequence unless they are all that was reserved after drawnValue. Returns whether it has. */
+    public boolean dropOvertakenBlocks(Sequence sequence, long drawnValue, long lastReservedValue) {
+        Supply supply = suppliesByOid.get(sequence.oid());
+        if (supply == null) {
+            return false;
+        }
+        synchronized (supply) {
+            boolean isOvertaken = drawnValue + supply.remainingCount * sequence.increment() != lastReservedValue;
+            if (isOvertaken) {
+                suppliesByOid.remove(sequence.oid(), supply);
+            }
+            return isOvertaken;
+        }
+    }
+
     /** Gives up this site's unused values of the sequence with sequenceOid. */
     public void returnValues(int sequenceOid) {
         Supply supply = suppliesByOid.get(sequenceOid);

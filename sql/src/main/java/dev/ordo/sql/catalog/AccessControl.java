@@ -115,6 +115,12 @@ public final class AccessControl {
         return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
     }
 
+    /** Returns false if a schema called name exists, and the role lacks USAGE on it. */
+    public boolean maySearchSchema(String name) {
+        Schema schema = catalog.findSchema(name);
+        return schema == null || hasPrivilege(schema, Privilege.USAGE);
+    }
+
     public void checkSchemaUsage(SchemaObject object) {
         checkPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
     }

@@ -4,6 +4,7 @@ import dev.ordo.sql.DdlSupport.ExpressionKind;
 import dev.ordo.sql.DdlSupport.RowExpression;
 import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.AlterTableAction;
+import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SequenceOption;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.CheckConstraint;
@@ -113,7 +114,20 @@ final class ColumnTypeChange {
         boolean changesLayout = clustered != null
                 && clustered.getColumnIds().contains(column.id())
                 && KeyCodec.isLossless(column.type()) != KeyCodec.isLossless(newType);
-        return action.conversion() != null || !isWidening(column.type(), newType) || changesLayout;
+        return (action.conversion() != null
+                        && !isPlainConversion(action.conversion().expression()))
+                || !isWidening(column.type(), newType)
+                || changesLayout;
+    }
+
+    /** Returns whether expression is the column, or its cast to the new type, as frameworks write it. */
+    private boolean isPlainConversion(Expression expression) {
+        return switch (expression) {
+            case Expression.ColumnReference reference -> reference.name().equals(column.name());
+            case Expression.Cast cast ->
+                context.getType(cast.type()).equals(newType) && isPlainConversion(cast.operand());
+            default -> false;
+        };
     }
 
     private void updateDependents() {

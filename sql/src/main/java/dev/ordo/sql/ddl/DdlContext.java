@@ -53,7 +53,9 @@ final class DdlContext {
         this.support = support;
         this.editor = new CatalogEditor(transaction, catalog);
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
-        this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName());
+        this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName()).stream()
+                .filter(access::maySearchSchema)
+                .toList();
     }
 
     /** Returns the catalog with the statement's changes so far. */

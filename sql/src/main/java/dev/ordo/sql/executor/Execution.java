@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that a top-level statement shares with the functions and statements that it invokes. */
 public final class Execution implements CatalogContext, ExecutionContext {
+    /** A construct for {@link #usesOldBehavior}. */
+    public static final String SKIPPED_SCHEMA = "a search_path with a schema without USAGE";
 
     /** The most plan levels that nested calls may add up to. They fit a thread stack of 1 MiB. */
     public static final int MAX_DEPTH = 2000;
@@ -161,7 +163,18 @@ public final class Execution implements CatalogContext, ExecutionContext {
 
     @Override
     public List<String> getExpandedSearchPath() {
-        return Catalog.expandSearchPath(getSearchPath(), getRoleName());
+        List<String> path = Catalog.expandSearchPath(getSearchPath(), getRoleName());
+        return skipsSchemas() && !usesOldBehavior(SKIPPED_SCHEMA)
+                ? path.stream().filter(getAccessControl()::maySearchSchema).toList()
+                : path;
+    }
+
+    /** Returns whether the session's path has a schema without USAGE. A routine's own path must keep the meaning of its names. */
+    public boolean skipsSchemas() {
+        return searchPathOverride == null
+                && catalog.findRole(getRoleName()) != null
+                && !Catalog.expandSearchPath(sessionSearchPath, getRoleName()).stream()
+                        .allMatch(getAccessControl()::maySearchSchema);
     }
 
     /** Returns the privileges of the current role. */

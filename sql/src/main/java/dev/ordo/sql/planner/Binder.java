@@ -98,6 +98,10 @@ final class Binder {
     @Nullable
     Query lockingCursorQuery;
 
+    /** Null unless there is a {@link #lockingCursorQuery}. */
+    @Nullable
+    LockableRows lockableRows;
+
     /** Whether the statement is the query of a new or stored view. */
     boolean isViewQuery;
 

@@ -84,7 +84,7 @@ final class FromBinder {
         BoundFrom bound = binder.descend(1, () -> switch (item) {
             case FromItem.Relation relation -> bindRelation(relation);
             case FromItem.Subquery subquery ->
-                bindDerived(
+                bindLockable(
                         binder.queries.bindQuery(subquery.query(), subquery.isLateral() ? lateralScope : outerScope),
                         "",
                         null,
@@ -130,7 +130,7 @@ final class FromBinder {
         String schemaName = binder.catalog.getSchema(relation.schemaOid()).name();
         return switch (relation) {
             case Table table -> bindTable(table, item.alias());
-            case View view -> bindDerived(expandView(view), name.name(), schemaName, item.alias());
+            case View view -> bindLockable(expandView(view), name.name(), schemaName, item.alias());
             case SystemRelation system -> {
                 Environment environment = binder.environment;
                 yield bindDerived(
@@ -200,6 +200,15 @@ final class FromBinder {
                                 oid,
                                 columns.get(i).id()))
                         .toList());
+    }
+
+    private BoundFrom bindLockable(
+            BoundQuery query, String name, @Nullable String schemaName, FromItem.@Nullable Alias alias) {
+        BoundFrom bound = bindDerived(query, name, schemaName, alias);
+        if (binder.lockableRows != null) {
+            binder.lockableRows.addDerivedVariable(bound.variables().getFirst(), query.source());
+        }
+        return bound;
     }
 
     private BoundFrom bindDerived(

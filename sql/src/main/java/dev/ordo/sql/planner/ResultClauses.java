@@ -131,7 +131,12 @@ final class ResultClauses {
         if (!lateSetCalls.isEmpty()) {
             source = SelectBlock.expandSets(binder, source, lateSetCalls, binder.allocateSlots(1));
         }
+        List<NamedValue> columns = input.columns();
         if (fetchCondition != null) {
+            // As in PostgreSQL, the select list runs before its row is locked.
+            BoundQuery projected = new BoundQuery(source, columns).projectSideEffects(binder);
+            source = projected.source();
+            columns = projected.columns();
             Plan plan = binder.planner.plan(source);
             List<Scalar> conditions = List.of(fetchCondition);
             source = new Source.Planned(
@@ -149,7 +154,7 @@ final class ResultClauses {
                     binder.getReferencedOutputs(input.source()));
             source = new Source.Planned(plan.withOperator(claim), source, List.of(), new BitSet());
         }
-        BoundQuery result = new BoundQuery(source, input.columns());
+        BoundQuery result = new BoundQuery(source, columns);
         if (query.offset() != null
                 && input.getValues().stream().anyMatch(EvaluationOrder::hasSideEffects)
                 && !binder.usesOldBehavior("side effects in the rows that OFFSET skips")) {

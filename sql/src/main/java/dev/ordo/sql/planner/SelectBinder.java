@@ -56,6 +56,14 @@ final class SelectBinder {
     }
 
     BoundQuery bind() {
+        BoundQuery result = bindClauses();
+        if (binder.lockableRows != null) {
+            binder.lockableRows.addQuery(result.source(), from.variables());
+        }
+        return result;
+    }
+
+    private BoundQuery bindClauses() {
         targets = block.bindAt(
                 SelectBlock.Position.OUTPUT,
                 () -> createBinder("the select list").bindItems(select.items()));
@@ -123,18 +131,19 @@ final class SelectBinder {
     /** Returns the condition under which a locking cursor returns a row, or null for any other query. */
     @SuppressWarnings("ReferenceEquality")
     private @Nullable Scalar addRowVersions() {
-        if (query != binder.lockingCursorQuery) {
+        LockableRows lockableRows = binder.lockableRows;
+        if (query != binder.lockingCursorQuery || lockableRows == null) {
             return null;
         }
         List<Scalar> keys = new ArrayList<>();
         for (Scope.RangeVariable variable : from.variables()) {
-            Source.TableRows rows = variable.table();
-            if (rows != null
-                    && query.locking().stream()
-                            .anyMatch(clause ->
-                                    clause.tables().isEmpty() || clause.tables().contains(variable.name()))) {
-                keys.add(binder.readColumn(
-                        new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
+            if (query.locking().stream()
+                    .anyMatch(clause ->
+                            clause.tables().isEmpty() || clause.tables().contains(variable.name()))) {
+                for (Source.TableRows rows : lockableRows.listTables(variable)) {
+                    keys.add(binder.readColumn(
+                            new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
+                }
             }
         }
         RowVersions versions = new RowVersions(keys);

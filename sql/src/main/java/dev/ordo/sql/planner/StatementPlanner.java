@@ -30,6 +30,7 @@ import dev.ordo.sql.executor.RoutineBody;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,9 @@ public final class StatementPlanner {
                 parameterTypes,
                 variables);
         binder.memoryReservation = execution::reserveWorkingMemory;
+        if (execution.skipsSchemas() && !environment.isReplay()) {
+            binder.denyReplayBefore(ValueContext.CORRECTED_CLUSTER_VERSION, Execution.SKIPPED_SCHEMA);
+        }
     }
 
     /** Omits the checks of the privileges on relations and routines. The plan must then never run. */
@@ -135,6 +139,7 @@ public final class StatementPlanner {
     public DmlPlan planLockingCursor(Query query) {
         binder.denyReplay("a cursor with a locking clause");
         binder.lockingCursorQuery = query;
+        binder.lockableRows = new LockableRows();
         return planDml(query);
     }
 

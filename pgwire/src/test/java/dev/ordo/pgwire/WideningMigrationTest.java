@@ -1,0 +1,19 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WideningMigrationTest extends ServerFixture {
+    @ParameterizedTest
+    @CsvSource({"sold::bigint, C:COMMIT", "sold, C:COMMIT", "id::bigint, E:40001", "sold::smallint, E:40001"})
+    void onlyAPlainCastCommitsBesideAWriter(String conversion, String expectedOutcome) throws IOException {
+        client.queryRows("BEGIN; ALTER TABLE seats ALTER sold TYPE bigint USING " + conversion);
+        otherClient.queryRows("UPDATE seats SET sold = 5");
+
+        assertThat(client.query("COMMIT")).startsWith(expectedOutcome);
+        assertThat(client.queryRows("SELECT sold FROM seats")).containsExactly("5");
+    }
+}

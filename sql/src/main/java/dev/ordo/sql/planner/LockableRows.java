@@ -1,0 +1,33 @@
+package dev.ordo.sql.planner;
+
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/** The tables whose rows a locking clause reaches through views and subqueries. It does not reach those of WITH queries. */
+final class LockableRows {
+    private final IdentityHashMap<Source, List<Source.TableRows>> tablesByQuery = new IdentityHashMap<>();
+    private final IdentityHashMap<List<NamedValue>, List<Source.TableRows>> tablesByColumns = new IdentityHashMap<>();
+
+    /** Notes that result has the rows of variables, as far as it keeps their keys. */
+    void addQuery(Source result, List<Scope.RangeVariable> variables) {
+        tablesByQuery.put(
+                result,
+                variables.stream()
+                        .flatMap(variable -> listTables(variable).stream())
+                        .filter(table -> result.outputs.get(table.getKeySlot()))
+                        .toList());
+    }
+
+    void addDerivedVariable(Scope.RangeVariable variable, Source query) {
+        tablesByColumns.put(variable.columns(), tablesByQuery.getOrDefault(query, List.of()));
+    }
+
+    List<Source.TableRows> listTables(Scope.RangeVariable variable) {
+        if (variable.isNullable()) {
+            return List.of();
+        }
+        return variable.table() != null
+                ? List.of(variable.table())
+                : tablesByColumns.getOrDefault(variable.columns(), List.of());
+    }
+}
