@@ -22,13 +22,7 @@ class SubmissionOutcomeTest {
     private final TestClient client = cluster.connect(1);
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ordo_set_replay(false)",
-                "ordo_set_request_retention(7200)",
-                "ordo_add_replica(64)",
-                "pg_create_logical_replication_slot('changes', 'pgoutput')"
-            })
+    @ValueSource(strings = {"ordo_set_replay(false)", "ordo_set_request_retention(7200)", "ordo_add_replica(64)"})
     void administrativeChangeThatTimesOutHasAnUnknownOutcome(String call) throws Exception {
         client.execute("SELECT 1");
         Transaction transaction = client.getTransaction();

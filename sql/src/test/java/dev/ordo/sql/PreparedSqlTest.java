@@ -109,7 +109,7 @@ class PreparedSqlTest {
         assertThat(select.execute(new Object[0], database.getTransaction(), database)
                         .nextRow())
                 .containsExactly(1L);
-        database.execute("SET ROLE guest");
+        database.executeScript("GRANT USAGE ON SCHEMA other TO guest; SET ROLE guest");
         assertThatThrownBy(() -> select.execute(new Object[0], database.getTransaction(), database))
                 .hasMessageStartingWith("permission denied");
     }
