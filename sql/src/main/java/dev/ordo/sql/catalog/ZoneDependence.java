@@ -1,15 +1,21 @@
 package dev.ordo.sql.catalog;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.MapMaker;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.SyntaxTrees;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Finds the stored expressions that may convert a time with the zone MSK. */
 final class ZoneDependence {
@@ -17,6 +23,12 @@ final class ZoneDependence {
     private static final Pattern CONVERSION = Pattern.compile(
             "'msk'|\\bat\\s++time\\s++zone\\s*+(?!')|\\btimezone\\s*+\\(\\s*+(?!')|\\bdate_trunc\\s*+\\([^,()]*+,[^,()]*+,\\s*+(?!')",
             Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern WORD = Pattern.compile("[\\w$\\P{ASCII}]++");
+
+    /** By catalog and routine name. The planner asks for each access path, also on the apply thread. */
+    private static final Map<Catalog, Map<String, Boolean>> SEARCH_RESULTS =
+            new MapMaker().weakKeys().makeMap();
 
     private ZoneDependence() {}
 
@@ -44,25 +56,27 @@ final class ZoneDependence {
         };
     }
 
-    /** Searches the routines called routineName, and transitively those whose names occur in their bodies. */
     private static boolean mayReachConversion(String routineName, Catalog catalog) {
-        List<Routine> routines = catalog.getObjects(Routine.class);
-        Set<String> reachedNames = new HashSet<>(Set.of(routineName));
-        Deque<String> pendingNames = new ArrayDeque<>(reachedNames);
-        while (!pendingNames.isEmpty()) {
-            String name = pendingNames.remove();
-            for (Routine routine : routines) {
-                if (routine.name().equals(name)) {
-                    if (CONVERSION.matcher(routine.body()).find()) {
-                        return true;
-                    }
-                    String body = Ascii.toLowerCase(routine.body());
-                    routines.stream()
-                            .map(Routine::name)
-                            .filter(callee -> body.contains(Ascii.toLowerCase(callee)) && reachedNames.add(callee))
-                            .forEach(pendingNames::add);
-                }
+        return SEARCH_RESULTS
+                .computeIfAbsent(catalog, _ -> new ConcurrentHashMap<>())
+                .computeIfAbsent(routineName, _ -> searchRoutines(routineName, catalog));
+    }
+
+    /** Searches the routines called routineName, and transitively those whose names are words of their bodies. */
+    private static boolean searchRoutines(String routineName, Catalog catalog) {
+        Map<String, List<Routine>> unvisitedByName = catalog.getObjects(Routine.class).stream()
+                .collect(Collectors.groupingBy(
+                        routine -> Ascii.toLowerCase(routine.name()), HashMap::new, Collectors.toList()));
+        Deque<Routine> pendingRoutines = new ArrayDeque<>();
+        Consumer<String> visitor = name -> pendingRoutines.addAll(
+                Objects.requireNonNullElse(unvisitedByName.remove(Ascii.toLowerCase(name)), List.of()));
+        visitor.accept(routineName);
+        while (!pendingRoutines.isEmpty()) {
+            String body = pendingRoutines.remove().body();
+            if (CONVERSION.matcher(body).find()) {
+                return true;
             }
+            WORD.matcher(body).results().map(MatchResult::group).forEach(visitor);
         }
         return false;
     }
