@@ -1,15 +1,24 @@
 # A bridge that has just restarted stalls the sites behind it
 
-Status: open
+Status: fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
-Symptom: commits stall for up to 5 s, with 40003.
+Symptom: commits stalled for up to 5 s, with 40003.
 
-Cause: suspected: its cold JVM forwards each payload once for each destination, while every far site repairs its log through it with an unlimited window.
+Causes: a cold site is slow and pauses, and each of these made that worse.
 
-Fix: none yet.
+- Its catch-up threads had a tenth of a busy core, although every repair across the bridge passes them.
+- After a pause of 250 ms, its peers left the relay for the failed direct link, and lost frames a second time.
+- The sequencer asked the bridge for the lost payloads. If the bridge lacked them too, the request ended there. A gap of over 256 payloads was never requested
+  in full. The origin then sent everything again only at its third timeout, after 5 s in the simulation.
 
-Failed attempts: none.
+Fix: those threads have the commit path's priority. `Peers` keeps a late relay while there is no other route. `LogServer` passes the sequencer's request to the origin,
+and `PayloadPool` requests a long gap in parts.
 
-Test: none. It shows only on busy cores, and the simulation has no model of CPU time.
+Failed attempts: letting any late neighbor be a relay caused needless changes of routes.
+
+Cost: a site that serves a long log repair gives it priority over queries.
+
+Test: `BridgeScenarioTest.losesNoFrameWhenBridgePausesBriefly`, `RaceTest.passesRequestOfSequencerToOrigin` and `PayloadGapTest`. The priority has no test, since it needs a
+privilege. With it, the slowest answer behind a bridge on one core took 0.8 s instead of 2.1 s, in one run each.

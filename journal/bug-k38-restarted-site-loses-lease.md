@@ -1,15 +1,19 @@
 # A restarted site answers late after it reports ready
 
-Status: open
+Status: fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
-Symptom: answers take over 3 s, and the site can lose its lease. Two later tests saw 32 such answers in 233,000 attempts.
+Symptom: on one core, with 408 clients that reconnect, answers took 9 and 14 s.
 
-Cause: suspected: nothing sheds the load that starves the apply thread of a cold JVM.
+Cause: the site opened all sessions at once, most of them before it had caught up. They share an event loop, whose cold code took milliseconds for each statement
+and had a tenth of the core. One pass over them took seconds, and no timeout covers the time before a request is read.
 
-Fix: none yet.
+Fix: `ClientEventLoop` opens one session for each poll, so only as fast as it answers them. A started site that is still catching up with a working majority accepts 32 sessions,
+and refuses further ones with 57P03, unless they start with `ordo.read_mode = stale`.
 
-Failed attempts: none.
+Failed attempts: with the pacing alone, the sessions that had moved to the loops for updates starved the logins for over 20 s. A loop now has their priority while logins queue.
 
-Test: none. It shows only on busy cores, and the simulation has no model of CPU time.
+Cost: those refusals, and slower logins at a saturated site. The sessions that connect while a site has no majority are not limited.
+
+Test: `LoginPacingTest`.

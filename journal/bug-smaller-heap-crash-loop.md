@@ -13,4 +13,4 @@ half of its heap, it starts a state transfer.
 
 Cost: if no other site has applied the entry, the site waits until it is restarted with the heap that its log names.
 
-Test: `HeapLimitTest.findsAnEntryThatWasAdmittedForALargerHeap` covers the detection; the transfer was checked on a running cluster.
+Test: `HeapLimitTest.findsAnEntryThatWasAdmittedForALargerHeap` covers the detection, and `SiteFaultTest.copiesRowsPastEntryThatExceedsItsHeap` the transfer.

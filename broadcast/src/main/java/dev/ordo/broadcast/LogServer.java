@@ -92,11 +92,12 @@ final class LogServer {
                 absentPayloads.add(missing);
             }
         }
-        if (!absentPayloads.isEmpty() && sender.id == requester.id && requester.id != election.getSequencerId()) {
-            peers.sendToAll(
-                    SiteSet.of(election.getSequencerId()),
-                    Channel.CONTROL,
-                    new PayloadRequest(requester.id, absentPayloads));
+        if (!absentPayloads.isEmpty() && sender.id == requester.id) {
+            // The sequencer asks for unordered payloads of one origin, which only that origin must have.
+            int holderId = requester.id == election.getSequencerId()
+                    ? absentPayloads.getFirst().id().originSiteId()
+                    : election.getSequencerId();
+            peers.sendToAll(SiteSet.of(holderId), Channel.CONTROL, new PayloadRequest(requester.id, absentPayloads));
         }
     }
 

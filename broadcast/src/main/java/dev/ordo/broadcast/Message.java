@@ -113,7 +113,7 @@ sealed interface Message {
     /** The sender's log is durable up to this entry, and it had seen no higher view when it sent this. */
     record Ack(LogPosition position) implements Message {}
 
-    /** Asks for payloads that have not arrived. A peer that lacks them passes it to the sequencer. */
+    /** Asks for payloads that have not arrived. A peer that lacks them passes it to the sequencer, or the sequencer's to the origin. */
     record PayloadRequest(int requesterSiteId, List<MissingPayload> payloads) implements Message {}
 
     /** The seqno is 0 if the payload is not ordered yet. */

@@ -34,6 +34,9 @@ final class PayloadPool {
 
         private long gapDeadlineNanos;
 
+        /** The end of the part of that gap that has been requested. A long gap takes several requests. */
+        private long requestedEndCounter;
+
         /** The highest counter in an assignment: so far, at the last {@link #prune}, and at the one before. */
         private long orderedCounter;
 
@@ -70,13 +73,13 @@ final class PayloadPool {
             if (gapEndCounter != heldCounter) {
                 gapEndCounter = heldCounter;
                 gapDeadlineNanos = nowNanos + timeoutNanos;
+                requestedEndCounter = 0;
             }
-            if (nowNanos < gapDeadlineNanos) {
+            if (nowNanos < gapDeadlineNanos || nextCounter < requestedEndCounter) {
                 return List.of();
             }
-            gapDeadlineNanos = Long.MAX_VALUE;
-            return LongStream.range(nextCounter, heldCounter)
-                    .limit(PayloadFetcher.MAX_REQUESTED_PAYLOADS)
+            requestedEndCounter = Math.min(heldCounter, nextCounter + PayloadFetcher.MAX_REQUESTED_PAYLOADS);
+            return LongStream.range(nextCounter, requestedEndCounter)
                     .mapToObj(counter -> new PayloadId(originSiteId, incarnation, counter))
                     .toList();
         }

@@ -127,6 +127,15 @@ final class Peers {
                 }
             }
             boolean isConnected = peer.isAlive() && (peer.report.hears(site.id) || relaySiteId != 0);
+            // A relay that is only late still forwards what it is sent, whereas the failed direct link loses it.
+            if (relaySiteId == 0
+                    && peer.relaySiteId != 0
+                    && !isDirectRouteConfirmed(peer)
+                    && !get(peer.relaySiteId).isLinkUp) {
+                relaySiteId = peer.relaySiteId;
+                furtherRelayIds = peer.furtherRelayIds;
+                isConnected |= peer.isAlive() && get(relaySiteId).isDirectlyConnected();
+            }
             if (relaySiteId != peer.relaySiteId
                     || !furtherRelayIds.equals(peer.furtherRelayIds)
                     || (isConnected && !peer.isConnected)) {

@@ -204,6 +204,15 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         assertThat(takeMessages(Message.Submission.class)).isEmpty();
     }
 
+    @Test
+    void passesRequestOfSequencerToOrigin() {
+        receive(3, createOrder(2, 2, createView(1, 3)));
+        var request =
+                new Message.PayloadRequest(3, List.of(new Message.MissingPayload(0, new Message.PayloadId(2, 1, 1))));
+        receive(3, request);
+        assertThat(takeMessages(Message.PayloadRequest.class)).containsExactly(request);
+    }
+
     private Message.Heartbeat createHeartbeat(Message.Echo echo, LogPosition seenAck) {
         return new Message.Heartbeat(1, nowNanos, SiteReport.UNKNOWN, echo, seenAck, 0, 0, Ordering.SEQUENCER);
     }

@@ -88,6 +88,12 @@ public final class ClientSessionFactory {
         return new ClientSession(context, statementCount, isReplication);
     }
 
+    /** Returns whether the site has not caught up since its start, and the start-up parameters do not select stale reads. */
+    public boolean awaitsFirstCatchUp(Map<String, String> parameters) {
+        return !engine.hasCaughtUp()
+                && !"stale".equals(StartupOptions.extractSettings(parameters).get("ordo.read_mode"));
+    }
+
     public int getSiteId() {
         return engine.getSiteId();
     }

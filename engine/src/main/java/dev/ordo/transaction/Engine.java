@@ -144,7 +144,12 @@ public final class Engine implements AutoCloseable {
 
     /** Returns whether new clients should choose this site. */
     public boolean isReady() {
-        return isCurrent() && site.cluster.hasCaughtUp();
+        return isCurrent() && hasCaughtUp();
+    }
+
+    /** Returns false from the site's start until it first keeps pace with the order. */
+    public boolean hasCaughtUp() {
+        return site.cluster.hasCaughtUp();
     }
 
     public long getAppliedSeqno() {

@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import dev.ordo.storage.ThreadPriority;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -14,9 +15,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class ClientEventLoop extends SingleThreadIoEventLoop {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final int MIN_URGENT_LOGIN_COUNT = 8;
 
     private final LoopCountController controller;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final Queue<Runnable> loginTasks = new ArrayDeque<>();
+    private boolean hasRaisedPriority;
     private boolean hasSliceStarted;
     private long sliceStartNanos;
     private long reportStartNanos = System.nanoTime();
@@ -52,6 +56,27 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
         deferredTasks.add(task);
     }
 
+    /**
+     * Runs {@code task}, which opens a session, in a poll of its own. Each session lengthens the later polls, so a slow loop opens
+     * them only as fast as it answers them. Call it on this loop.
+     */
+    void deferLogin(Runnable task) {
+        loginTasks.add(task);
+        // The sessions that have already moved to a loop for updates would otherwise starve the remaining logins.
+        if (loginTasks.size() == MIN_URGENT_LOGIN_COUNT && !hasRaisedPriority) {
+            hasRaisedPriority = true;
+            ThreadPriority.raisePriority();
+        }
+    }
+
+    private void runNextLogin() {
+        safeExecute(loginTasks.remove());
+        if (loginTasks.isEmpty() && hasRaisedPriority) {
+            hasRaisedPriority = false;
+            ThreadPriority.restorePriority();
+        }
+    }
+
     @Override
     protected int runIo() {
         hasSliceStarted = false;
@@ -60,12 +85,15 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || hasDeferredTasks();
+        return super.hasTasks() || hasDeferredTasks() || !loginTasks.isEmpty();
     }
 
     @Override
     protected void afterRunningAllTasks() {
         super.afterRunningAllTasks();
+        if (!loginTasks.isEmpty()) {
+            runNextLogin();
+        }
         if (hasDeferredTasks()) {
             startSlice();
         }

@@ -63,7 +63,7 @@ public final class PgServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (state.pendingLogins.tryAdd(channel, System.nanoTime())) {
-                            channel.pipeline().addLast(new StartupHandler(state, channel));
+                            channel.pipeline().addLast(new StartupHandler(state, channel, throttle));
                             throttle.admitConnection(channel);
                         } else {
                             state.refusedConnectionCount.increment();

@@ -36,14 +36,18 @@ final class StartupHandler extends ConnectionHandler {
 
     private final Map<String, String> parameters = new LinkedHashMap<>();
     private final Future<?> timeout;
+    private final HandshakeThrottle throttle;
     private String userName = "";
     private @Nullable ScramExchange exchange;
     private boolean hasClientFirstMessage;
+    private boolean isLoginQueued;
+    private boolean isLoginAdmitted;
     private boolean isAuthenticated;
     private int encryptionRequestCount;
 
-    StartupHandler(ServerState server, Channel channel) {
+    StartupHandler(ServerState server, Channel channel, HandshakeThrottle throttle) {
         super(server, channel, new MessageReader(server.largeMessageBudget), new MessageWriter(server.errorCount));
+        this.throttle = throttle;
         this.timeout = channel.eventLoop()
                 .schedule(this::close, server.config.authenticationTimeout().toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -57,7 +61,7 @@ final class StartupHandler extends ConnectionHandler {
     @Override
     void processInput() {
         try {
-            while (!isClosing && !isAuthenticated && handleNextMessage()) {
+            while (!isClosing && !isAuthenticated && !isLoginQueued && handleNextMessage()) {
                 writer.release();
                 sendOutput();
             }
@@ -159,6 +163,13 @@ final class StartupHandler extends ConnectionHandler {
             writer.writeSaslContinue(scram.handleClientFirst(reader.readString(), reader.readText(reader.readInt())));
             return;
         }
+        if (!isLoginAdmitted) {
+            reader.unreadMessage();
+            isLoginQueued = true;
+            channel.config().setAutoRead(false);
+            ((ClientEventLoop) channel.eventLoop()).deferLogin(this::resumeLogin);
+            return;
+        }
         String serverFinalMessage = scram.handleClientFinal(reader.readText(reader.getRemainingLength()));
         // The user may have been replaced, or given another password, since the exchange began.
         if (serverFinalMessage == null || !scram.hasVerifier(server.sessionFactory.findVerifier(userName))) {
@@ -169,12 +180,25 @@ final class StartupHandler extends ConnectionHandler {
         }
         // libpq moves on to its next host after 57P03 only if that precedes AuthenticationOk.
         server.checkNotDraining();
+        throttle.checkSessionCount(server, parameters);
         server.sessionFactory.checkReplicationAvailable(parameters);
         writer.writeAuthenticationSuccess(serverFinalMessage);
         isAuthenticated = true;
         SessionHandler session = new SessionHandler(this, parameters);
         channel.pipeline().replace(this, null, session);
         session.start();
+    }
+
+    private void resumeLogin() {
+        isLoginQueued = false;
+        isLoginAdmitted = true;
+        isClosing |= !channel.isActive();
+        channel.config().setAutoRead(true);
+        try {
+            processInput();
+        } catch (RuntimeException | Error e) {
+            closeAfterFailure(e);
+        }
     }
 
     private byte @Nullable [] getChannelBindingData() {

@@ -125,7 +125,7 @@ class StartupTest {
                 new WorkerPool(1, WorkerPool.DEFAULT_QUEUE_TIMEOUT),
                 server.server.queryLoops,
                 server.server.updateLoops);
-        channel.pipeline().addLast(new StartupHandler(state, channel));
+        channel.pipeline().addLast(new StartupHandler(state, channel, new HandshakeThrottle(() -> false)));
         channel.writeInbound(Unpooled.wrappedBuffer(client.addStartupPacket(WireClient.PROTOCOL_3_0, "ordo", Map.of())
                 .takeOutput()));
         assertThat(channel.<ByteBuf>readOutbound().toString(StandardCharsets.UTF_8))

@@ -57,6 +57,14 @@ final class WireClient implements AutoCloseable {
 
     /** The rest of {@link #logIn}, after the server has listed its mechanisms. */
     List<String> authenticate(String password) throws IOException {
+        addClientProof(password);
+        List<String> messages = readUntilReady();
+        messages.removeIf(message -> message.startsWith("R:12:"));
+        return messages;
+    }
+
+    /** Runs the exchange up to the client's last message, which it only buffers. */
+    void addClientProof(String password) throws IOException {
         String clientFirst = "n=,r=clientnonce";
         add('p', "SCRAM-SHA-256", clientFirst.length() + 3, ("n,," + clientFirst).getBytes(UTF_8))
                 .send();
@@ -78,9 +86,6 @@ final class WireClient implements AutoCloseable {
                 String.join(",", clientFirst, serverFirst, clientFinal));
         String proof = Base64.getEncoder().encodeToString(ScramFunctions.clientProof(clientKey, signature));
         add('p', (Object) (clientFinal + ",p=" + proof).getBytes(UTF_8));
-        List<String> messages = readUntilReady();
-        messages.removeIf(message -> message.startsWith("R:12:"));
-        return messages;
     }
 
     WireClient addStartupPacket(int version, String userName, Map<String, String> parameters) {

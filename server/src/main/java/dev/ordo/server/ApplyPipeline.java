@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Queues;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.DeliveryListener;
@@ -60,7 +61,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private record UniformBatch(List<Slot> slots, long deliveryNanos) {}
 
-    private final long heapBytes = Runtime.getRuntime().maxMemory();
+    @VisibleForTesting
+    volatile long heapBytes = Runtime.getRuntime().maxMemory();
+
     private final Engine engine;
     private final Store store;
     private final EntrySkip skip;

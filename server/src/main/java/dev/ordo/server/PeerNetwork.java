@@ -11,6 +11,7 @@ import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.server.config.SiteConfiguration;
+import dev.ordo.storage.ThreadPriority;
 import dev.ordo.transport.Lane;
 import dev.ordo.transport.Transport;
 import java.io.IOException;
@@ -91,6 +92,8 @@ final class PeerNetwork implements Network, AutoCloseable {
         transport.setDisconnectListener(peerId -> protocolThread.post(core -> core.handleDisconnect(peerId)));
         setTopicHandler(ADDRESS_TOPIC, this::handleAddress);
         transport.setCongestionListener(() -> protocolThread.handleEvent(Broadcast::handleCongestion));
+        // After any lost frame, commits wait for the catch-up lane.
+        transport.executeOnCatchUpThreads(ThreadPriority::raisePriority);
         transport.start();
         byte[] address = configuration.getLocalSite().format().getBytes(StandardCharsets.UTF_8);
         var _ = protocolThread

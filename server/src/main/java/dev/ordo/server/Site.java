@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.archive.Archiver;
@@ -72,7 +73,10 @@ final class Site implements Node, SiteMonitor.Source {
     private final SiteCluster cluster;
     private final Recovery recovery;
     private final Engine engine;
-    private final ApplyPipeline pipeline;
+
+    @VisibleForTesting
+    final ApplyPipeline pipeline;
+
     private final PgServer clientListener;
     private volatile @Nullable String storeFailure;
 
@@ -358,7 +362,7 @@ final class Site implements Node, SiteMonitor.Source {
 
     private boolean isCatchingUp() {
         BroadcastStatus status = protocolThread.getStatus();
-        return !engine.isCurrent() && status.hasMajority() && status.sequencerSiteId() != 0;
+        return !engine.isReady() && status.hasMajority() && status.sequencerSiteId() != 0;
     }
 
     private long getRemovableSeqno() {

@@ -1,5 +1,6 @@
 package dev.ordo.server;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -50,7 +51,10 @@ public final class SiteServer implements AutoCloseable {
     private final Closer serverCloser = Closer.create();
     private final AtomicBoolean isRestartRequested = new AtomicBoolean();
     private Closer siteCloser = Closer.create();
-    private volatile @Nullable Node site;
+
+    @VisibleForTesting
+    volatile @Nullable Node site;
+
     private volatile boolean isClosed;
     private final AtomicInteger startCount = new AtomicInteger();
     private boolean hasReadFailed;

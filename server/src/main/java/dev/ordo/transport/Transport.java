@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * in case the first has an outdated address.
  *
  * <p>The latency-critical lanes run on the protocol's own event loop, so that a message crosses no thread between the
- * socket and the protocol. Catch-up and bulk data run on a background event loop. With {@link #enableDatagrams}, messages
+ * socket and the protocol. Catch-up and bulk data each have their own event loops. With {@link #enableDatagrams}, messages
  * of those lanes take UDP whenever {@link DatagramPolicy} permits, so they may overtake each other.
  */
 public final class Transport implements BulkTransport, Closeable {
@@ -79,6 +79,8 @@ public final class Transport implements BulkTransport, Closeable {
     private final Connector connector;
     private final EventLoopGroup backgroundLoops =
             new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("ordo-bulk", true), NioIoHandler.newFactory());
+    private final EventLoopGroup catchUpLoops = new MultiThreadIoEventLoopGroup(
+            2, new DefaultThreadFactory("ordo-catch-up", true), NioIoHandler.newFactory());
     private final ExecutorService connectorThreads = Executors.newVirtualThreadPerTaskExecutor();
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final Semaphore handshakePermits = new Semaphore(MAX_UNAUTHENTICATED_CONNECTIONS);
@@ -146,8 +148,14 @@ public final class Transport implements BulkTransport, Closeable {
         return datagrams != null;
     }
 
+    /** Runs {@code task} once on each thread of {@link Lane#CATCH_UP}. */
+    public void executeOnCatchUpThreads(Runnable task) {
+        catchUpLoops.forEach(loop -> loop.execute(task));
+    }
+
     /** Starts to accept connections. */
     public void start() {
+
         connectorThreads.execute(this::acceptConnections);
     }
 
@@ -360,7 +368,7 @@ public final class Transport implements BulkTransport, Closeable {
                                     + " just restarted, stop the copy or the replaced machine")
                             .formatted(peerId));
         }
-        EventLoop eventLoop = lane == Lane.CATCH_UP ? backgroundLoops.next() : protocolLoop;
+        EventLoop eventLoop = lane == Lane.CATCH_UP ? catchUpLoops.next() : protocolLoop;
         return connector.secureConnection(
                 peer.socket(), peerId, isDialer, eventLoop, Connector.HANDSHAKE_TIMEOUT, pipeline -> {
                     synchronized (peerRunIds) {
@@ -465,5 +473,6 @@ public final class Transport implements BulkTransport, Closeable {
         }
         channels.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
         backgroundLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        catchUpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

@@ -207,6 +207,18 @@ class SegmentedLogTest {
     }
 
     @Test
+    void abandonsDeviceWhoseSyncFails() throws IOException {
+        // This device accepts each write, keeps none, and fails each fdatasync.
+        Files.createSymbolicLink(directory.resolve("segment-1"), Path.of("/dev/null"));
+        try (SegmentedLog log = createLog()) {
+            assertThatThrownBy(() -> appendRecords(log, 1, 10)).isInstanceOf(IOException.class);
+            List<byte[]> records = appendRecords(log, 1, 10);
+            reopenLog().close();
+            assertThat(recovered).containsExactlyElementsOf(records);
+        }
+    }
+
+    @Test
     void detectsRestoredCopyButAcceptsCopiedFoundingLog() throws IOException {
         createLog().close();
         Path manifest = directory.resolve(Manifest.FILE_NAME);

@@ -33,6 +33,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -242,6 +244,49 @@ class SiteFaultTest {
     }
 
     @Test
+    void servesLaterRestartsAfterFailureThatRacesWithStart() throws Exception {
+        startSites(1);
+        SiteServer server = sites.getServer(1);
+        Node firstRun = server.site;
+        AtomicBoolean isRaceArmed = new AtomicBoolean();
+        AtomicReference<Node> secondRun = new AtomicReference<>();
+        // The handler asks for this message after it has read the start count, and before it requests the restart.
+        StorageException failure = new StorageException(
+                "test", new RocksDBException("", new Status(Status.Code.IOError, Status.SubCode.None, "")) {
+                    @Override
+                    public String getMessage() {
+                        if (isRaceArmed.getAndSet(false)) {
+                            server.handleFailure(createIoError("While appending to file"));
+                            secondRun.set(waitForRunAfter(server, firstRun));
+                        }
+                        return "While appending to file";
+                    }
+                });
+        isRaceArmed.set(true);
+        server.handleFailure(failure);
+        assertThat(secondRun.get()).isNotNull();
+
+        server.handleFailure(createIoError("While appending to file"));
+
+        waitForRunAfter(server, secondRun.get());
+        executeWithRetries(1, "INSERT INTO seats VALUES (1)");
+    }
+
+    @Test
+    void copiesRowsPastEntryThatExceedsItsHeap() throws Exception {
+        startSites(3);
+        executeWithRetries(1, "CREATE TABLE IF NOT EXISTS notes (id int PRIMARY KEY, body text)");
+        Site firstRun = (Site) sites.getServer(3).site;
+        firstRun.pipeline.heapBytes = 100_000;
+
+        executeWithRetries(1, "INSERT INTO notes VALUES (1, repeat('x', 200000)) ON CONFLICT DO NOTHING");
+
+        waitForRunAfter(sites.getServer(3), firstRun);
+        assertThat(getDataDirectory(3).resolve("store/ORIGIN")).exists();
+        executeWithRetries(3, "SELECT 1 / count(*) FROM notes WHERE length(body) = 200000");
+    }
+
+    @Test
     void keptStoreStartsAlthoughCopyHadResetTheLog() throws Exception {
         startSites(1);
         sites.stopSite(1);
@@ -311,6 +356,11 @@ class SiteFaultTest {
         Files.createDirectories(checkpoints);
         waitUntil(() -> !Files.exists(checkpoints));
         return obstacle;
+    }
+
+    private static Node waitForRunAfter(SiteServer server, Node run) {
+        return await().atMost(TestSites.TIMEOUT)
+                .until(() -> server.site, current -> current != null && !current.equals(run));
     }
 
     private void assertThatSite1KeepsWaiting() {

@@ -82,6 +82,27 @@ class ReconfigurationScenarioTest {
         assertThat(scenario.getStatus(1).participation()).isEqualTo(Participation.REMOVED);
     }
 
+    @Test
+    void promotesNoSurvivorWhileItCopiesRows() {
+        SeedRunner.runSeeds(8, seed -> {
+            Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(5));
+            scenario.network.isolate(5);
+            scenario.loop.runFor(2 * SECOND);
+            IntStream.of(1, 2, 3).forEach(siteId -> scenario.cluster.crash(siteId, 0));
+            scenario.loop.runFor(SECOND);
+            SiteProcess survivor = scenario.cluster.findProcess(5);
+            scenario.cluster.checker.acceptLossAfter(survivor.getStatus().lastSeqno());
+            survivor.execute(() -> survivor.broadcast.forceConfiguration(Set.of(4, 5)));
+            scenario.loop.runFor(SECOND / 10);
+            scenario.network.restoreAll();
+
+            awaitVoters(scenario, 4, 5);
+
+            assertThat(scenario.cluster.stateTransferCount).isPositive();
+            assertThat(scenario.getStatus(4).participation()).isEqualTo(Participation.ACTIVE);
+        });
+    }
+
     private static Configuration getConfiguration(Scenario scenario) {
         return scenario.cluster.checker.getConfiguration();
     }

@@ -13,6 +13,8 @@ final class SimulatedSite {
     long pausedUntilNanos;
     long diskStalledUntilNanos;
     long applyStalledUntilNanos;
+    /** The processor time that each received byte takes, as in code that is not compiled yet. */
+    long receiveNanosPerByte;
     /** The speed of its monotonic clock. */
     double clockRate = 1;
 

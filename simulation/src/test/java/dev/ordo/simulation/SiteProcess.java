@@ -38,6 +38,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
     private boolean isApplying;
     private long wakeUpNanos = Long.MAX_VALUE;
     private long pauseEndNanos;
+    private long receiveQueueEndNanos;
     private long view;
     private long optimisticSeqno;
     private long uniformSeqno;
@@ -138,7 +139,7 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
         cluster.network.transmit(site.id, destinationSiteId, channel, frame, () -> {
             SiteProcess destination = cluster.findProcess(destinationSiteId);
             if (destination != null) {
-                destination.execute(() -> destination.broadcast.handleFrame(site.id, frame));
+                destination.receiveFrame(site.id, frame);
             }
         });
     }
@@ -225,6 +226,17 @@ final class SiteProcess implements Network, LogStore, DeliveryListener {
         }
         loop.trace("requireStateTransfer", site.id, reason);
         stateTransfer.request();
+    }
+
+    private void receiveFrame(int sourceSiteId, byte[] frame) {
+        Runnable action = () -> broadcast.handleFrame(sourceSiteId, frame);
+        receiveQueueEndNanos =
+                Math.max(receiveQueueEndNanos, loop.getNowNanos()) + frame.length * site.receiveNanosPerByte;
+        if (receiveQueueEndNanos == loop.getNowNanos()) {
+            execute(action);
+        } else {
+            schedule(receiveQueueEndNanos - loop.getNowNanos(), action);
+        }
     }
 
     private void runActions() {

@@ -25,13 +25,26 @@ public final class ThreadPriority {
     /** Raises the calling thread's priority, but not that of threads it starts. Without permission it has no effect. */
     public static void raisePriority() {
         if (trySetPolicy(SCHED_OTHER | SCHED_RESET_ON_FORK)) {
-            callFunction(
-                    "setpriority",
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-                    PRIO_PROCESS,
-                    CALLING_THREAD,
-                    RAISED_NICE_VALUE);
+            setNiceValue(RAISED_NICE_VALUE);
         }
+    }
+
+    /** Undoes {@link #raisePriority}: gives the calling thread the priority of the process's first thread. */
+    public static void restorePriority() {
+        if (trySetPolicy(SCHED_OTHER | SCHED_RESET_ON_FORK)) {
+            setNiceValue((int)
+                    callFunction("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, (int)
+                            ProcessHandle.current().pid()));
+        }
+    }
+
+    private static void setNiceValue(int niceValue) {
+        callFunction(
+                "setpriority",
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                PRIO_PROCESS,
+                CALLING_THREAD,
+                niceValue);
     }
 
     /** Returns a factory of daemon threads that, like the threads they start, yield their core to requests. */
