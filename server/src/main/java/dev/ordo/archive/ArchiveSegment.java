@@ -9,17 +9,20 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -41,17 +44,29 @@ record ArchiveSegment(Path file, long firstSeqno) {
                 firstSeqno);
     }
 
-    /** Returns the segments in directory and below it, by first seqno. */
+    /** Returns the segments in directory and below it, by first seqno. Only root may read a mount point's lost+found. */
     static List<ArchiveSegment> listSegments(Path directory) throws IOException {
-        try (Stream<Path> files = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-            return files.filter(file -> file.getFileName().toString().matches("\\d{" + SEQNO_DIGITS + "}\\.order"))
-                    .map(file -> new ArchiveSegment(
-                            file, Long.parseLong(file.getFileName().toString().substring(0, SEQNO_DIGITS))))
-                    .sorted(Comparator.comparingLong(ArchiveSegment::firstSeqno))
-                    .toList();
-        } catch (UncheckedIOException exception) {
-            throw new IOException(exception.getMessage(), exception);
-        }
+        List<ArchiveSegment> segments = new ArrayList<>();
+        Files.walkFileTree(
+                directory, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                    @Override
+                    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                        String name = file.getFileName().toString();
+                        if (name.matches("\\d{" + SEQNO_DIGITS + "}\\.order")) {
+                            segments.add(new ArchiveSegment(file, Long.parseLong(name.substring(0, SEQNO_DIGITS))));
+                        }
+                        return FileVisitResult.CONTINUE;
+                    }
+
+                    @Override
+                    public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                        return file.endsWith("lost+found")
+                                ? FileVisitResult.CONTINUE
+                                : super.visitFileFailed(file, failure);
+                    }
+                });
+        segments.sort(Comparator.comparingLong(ArchiveSegment::firstSeqno));
+        return segments;
     }
 
     static byte[] encodeHeader(UUID clusterId) {

@@ -122,6 +122,14 @@ class ArchiveTest {
         assertThat(readViews(30)).isEqualTo(listViews(entries));
     }
 
+    /** A link to its parent makes the directory unreadable for root too. */
+    @Test
+    void ignoresAnUnreadableLostAndFoundDirectory() throws IOException {
+        writeSegment(1, createEntries(1, 3, 0));
+        Files.createSymbolicLink(getArchive().resolve("lost+found"), getArchive());
+        assertThat(readViews(3)).hasSize(3);
+    }
+
     /** After a failed fsync, readable pages may not be on the disk, and only writing them again makes them dirty. */
     @Test
     void writesTheLastSegmentAgainBeforeItContinues() throws IOException {
