@@ -1,19 +1,19 @@
-# Transactions of 240 MB end the leases
+# Transactions of 240 MB ended the leases
 
-Status: open
+Status: fixed
 
-Found by the independent review of the records at 13a8d40.
+Found by: the independent review of the records at 13a8d40.
 
-**Symptom.** No site commits for 4 to 10 s, and other clients get 40003 and 25006. Measured with budgets of 2 GB on an overloaded
-machine.
+Symptom: with budgets of 2 GB, no site committed for up to 14 s, and other clients got 40003 and 25006.
 
-**Cause.** A transaction of over an eighth of the heap is not staged, so its commit reads and applies all chunks in one step.
+Cause: after such a commit, the apply thread waited for 3 to 4 s until the store had written it. The commit also read all chunks three
+times: to count, to apply and to delete them.
 
-**Fix.** None yet. It needs staging on disk.
+Fix: the apply thread continues beside one large unwritten entry, and waits only before it applies another. `ChunkTable` counts chunks as
+they arrive. [The commit itself](bug-unstaged-large-commit-delays-others.md) is still one step.
 
-**Failed attempts.** Origins kept 2 s between such commits. The script still failed, because a single one stalled all sites for 6
-s on that machine, so this was not kept.
+Failed attempt: origins kept 2 s between such commits, but a single one already stalled all sites.
 
-**Cost.** None.
+Cost: the heap can hold the usual unwritten rows beside those of the large entry.
 
-**Test.** `OpenCommitBugsTest`, as an expected failure. It reaches the unstaged path through a restart.
+Test: `RocksStoreTest.oneLargeEntryIsNoBacklog`.

@@ -1,17 +1,17 @@
-# A large transaction delays others while a change stream is captured
+# A large transaction delayed others while a change stream was captured
 
-Status: open
+Status: fixed
 
-Found by the independent review of the records at 13a8d40.
+Found by: the independent review of the records at 13a8d40.
 
-**Symptom.** Beside 500,000 rows, other updates wait for over a second or get 53000.
+Symptom: beside 500,000 rows, other updates waited for over a second or got 53000.
 
-**Cause.** The capture reads the row before each write, so the commit cannot use the staged writes.
+Cause: the capture read the row before each write, so the commit could not use the staged writes. Its unwritten rows then [counted as an
+overload](bug-restore-overloads-idle-site.md).
 
-**Fix.** None yet.
+Fix: `StagedCapture` prepares the stream's records as the chunks arrive. If the catalog or one of those rows changes meanwhile, the commit
+applies single writes instead. Both ways store the same bytes.
 
-**Failed attempts.** None.
+Cost: staged transactions can take a quarter of the heap instead of an eighth.
 
-**Cost.** None.
-
-**Test.** `OpenCommitBugsTest`, as an expected failure.
+Test: `LargeCommitTest.capturedLargeTransactionLeavesLittleWorkToItsCommit` and `stagedCaptureStoresTheSameStreamAsSingleWrites`.

@@ -3,6 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,10 +32,40 @@ public final class CapturedTables {
     /** A schema change stores the old and the new definitions, which must fit into a transaction's third of the heap. */
     private static final int DEFINITIONS_HEAP_DIVISOR = 6;
 
+    static final byte[] NO_VALUE = {};
+
     /** needsOldRow is false if a row's key holds its replica identity. */
     record Entry(PublishedTable published, boolean needsOldRow) {
         int getOid() {
             return published.table().oid();
+        }
+
+        /** Returns what the stream keeps of the row at key: null if there is none, and no bytes if its value is not needed. */
+        byte @Nullable [] readOldValue(StoreReader state, byte[] key) {
+            VersionedValue row = state.get(key, ReadMode.BLOCKING);
+            return selectOldValue(row == null ? null : row.value());
+        }
+
+        byte @Nullable [] selectOldValue(byte @Nullable [] storedValue) {
+            return storedValue == null || needsOldRow ? storedValue : NO_VALUE;
+        }
+
+        /** Returns null if write deletes no row. */
+        @Nullable
+        StreamRecord createChange(Write write, byte @Nullable [] oldValue) {
+            byte[] newValue = write.value();
+            if (oldValue == null && newValue == null) {
+                return null;
+            }
+            Publication.Operation operation = oldValue == null
+                    ? Publication.Operation.INSERT
+                    : newValue == null ? Publication.Operation.DELETE : Publication.Operation.UPDATE;
+            return new StreamRecord.RowChange(
+                    operation,
+                    getOid(),
+                    write.key(),
+                    Objects.requireNonNullElse(oldValue, NO_VALUE),
+                    Objects.requireNonNullElse(newValue, NO_VALUE));
         }
 
         /** Returns the one of validReads that tells all that the stream needs of the row at key, or null. */

@@ -5,7 +5,6 @@ import dev.ordo.broadcast.Configuration;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.CatalogStore;
-import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.PublishedTable;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
@@ -29,8 +28,6 @@ final class ChangeCapture {
 
     /** Each range deletion slows reads slightly, so the log is deleted in steps of up to this size. */
     private static final long MAX_DELETION_STEP_BYTES = 256 << 20;
-
-    private static final byte[] NO_VALUE = {};
 
     private final StoreWriter writer;
     private final ClusterRecord record;
@@ -179,18 +176,26 @@ final class ChangeCapture {
         if (entry == null) {
             return;
         }
-        byte[] oldValue = readOldValue(entry, write.key(), validReads);
-        byte[] newValue = write.value();
-        if (oldValue != null || newValue != null) {
-            Publication.Operation operation = oldValue == null
-                    ? Publication.Operation.INSERT
-                    : newValue == null ? Publication.Operation.DELETE : Publication.Operation.UPDATE;
-            appendRecord(new StreamRecord.RowChange(
-                    operation,
-                    entry.getOid(),
-                    write.key(),
-                    Objects.requireNonNullElse(oldValue, NO_VALUE),
-                    Objects.requireNonNullElse(newValue, NO_VALUE)));
+        StreamRecord change = entry.createChange(write, readOldValue(entry, write.key(), validReads));
+        if (change != null) {
+            appendRecord(change);
+        }
+    }
+
+    boolean canCaptureStaged(@Nullable StagedCapture capture) {
+        return tables == null || (capture != null && capture.hasTables(tables));
+    }
+
+    /** Takes the place of {@link #captureWrite} for all writes of a commit, if {@link #canCaptureStaged}. */
+    void captureStaged(@Nullable StagedCapture capture) {
+        if (tables == null || capture == null) {
+            return;
+        }
+        for (ByteWriter part : capture.parts) {
+            if (records.size() > 0) {
+                storePart(false);
+            }
+            records = part;
         }
     }
 
@@ -201,10 +206,9 @@ final class ChangeCapture {
         }
         Read read = entry.findSufficientRead(key, validReads);
         if (read != null && !writer.mayHaveChanged(key, entrySeqno - 1)) {
-            return read.kind() == Read.Kind.ABSENT ? null : NO_VALUE;
+            return read.kind() == Read.Kind.ABSENT ? null : CapturedTables.NO_VALUE;
         }
-        VersionedValue row = writer.get(key, ReadMode.BLOCKING);
-        return row == null ? null : entry.needsOldRow() ? row.value() : NO_VALUE;
+        return entry.readOldValue(writer, key);
     }
 
     void endTransaction() {
@@ -270,10 +274,14 @@ final class ChangeCapture {
     }
 
     private void appendRecord(StreamRecord streamRecord) {
-        if (records.size() >= PART_BYTES) {
+        if (isPartFull(records)) {
             storePart(false);
         }
         streamRecord.encode(records);
+    }
+
+    static boolean isPartFull(ByteWriter partRecords) {
+        return partRecords.size() >= PART_BYTES;
     }
 
     private void storePart(boolean isLast) {

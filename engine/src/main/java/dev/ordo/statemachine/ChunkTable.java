@@ -16,29 +16,52 @@ import org.jspecify.annotations.Nullable;
 
 /** The delivered chunks of large transactions that have not committed yet, by origin, group and index. */
 final class ChunkTable {
-    private static final long MAX_STAGED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 8;
+    private static final long MAX_STAGED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
     private final StoreWriter writer;
 
     /** Copies of stored chunks, by the key of their first. They affect only speed, and differ between sites. */
     private final NavigableMap<byte[], StagedChunks> stagedGroups = new TreeMap<>(Arrays::compareUnsigned);
 
+    /** By the same key, how many chunks from the first on this run has stored. Counting them in the store reads them all. */
+    private final NavigableMap<byte[], Integer> storedCounts = new TreeMap<>(Arrays::compareUnsigned);
+
     ChunkTable(StoreWriter writer) {
         this.writer = writer;
     }
 
-    void store(int siteId, Message.Chunk chunk) {
+    void store(int siteId, Message.Chunk chunk, @Nullable CapturedTables tables) {
         writer.put(getKey(siteId, chunk.groupId(), chunk.index()), chunk.step());
         byte[] firstKey = getKey(siteId, chunk.groupId(), 0);
-        StagedChunks staged = stagedGroups.computeIfAbsent(firstKey, _ -> new StagedChunks(writer));
-        if (chunk.index() == staged.steps.size()
-                && stagedGroups.values().stream()
-                                .mapToLong(StagedChunks::getHeapBytes)
-                                .sum()
-                        < MAX_STAGED_HEAP_BYTES) {
+        if (chunk.index() == storedCounts.getOrDefault(firstKey, 0)) {
+            storedCounts.put(firstKey, chunk.index() + 1);
+        }
+        StagedChunks staged = stagedGroups.computeIfAbsent(firstKey, _ -> new StagedChunks(writer, tables));
+        if (chunk.index() == staged.steps.size() && countStagedBytes() < MAX_STAGED_HEAP_BYTES) {
             staged.addChunk(chunk);
+            // Of two groups that share a row, one then commits by single writes, which the other sees.
+            for (StagedChunks other : stagedGroups.values()) {
+                if (!other.equals(staged)
+                        && other.capture != null
+                        && other.capture.sharesRow(staged.steps.getLast().writes())) {
+                    staged.capture = null;
+                }
+            }
         } else {
             stagedGroups.remove(firstKey);
+        }
+    }
+
+    private long countStagedBytes() {
+        return stagedGroups.values().stream()
+                .mapToLong(StagedChunks::getHeapBytes)
+                .sum();
+    }
+
+    /** Must get the writes of each commit that is not staged. */
+    void recordWrites(List<Write> writes) {
+        if (!stagedGroups.isEmpty()) {
+            stagedGroups.values().forEach(staged -> staged.recordOtherWrites(writes));
         }
     }
 
@@ -51,7 +74,7 @@ final class ChunkTable {
 
     /** Returns how many of the chunks of commit are stored. */
     int countChunks(int siteId, Message.Commit commit) {
-        return findStaged(siteId, commit) != null
+        return storedCounts.getOrDefault(getKey(siteId, commit.chunkGroupId(), 0), 0) >= commit.chunkCount()
                 ? commit.chunkCount()
                 : listKeys(
                                 getKey(siteId, commit.chunkGroupId(), 0),
@@ -74,18 +97,19 @@ final class ChunkTable {
     }
 
     void discardGroup(int siteId, long groupId) {
-        StagedChunks staged = stagedGroups.remove(getKey(siteId, groupId, 0));
-        int stagedCount = staged == null ? 0 : staged.steps.size();
-        for (int index = 0; index < stagedCount; index++) {
+        stagedGroups.remove(getKey(siteId, groupId, 0));
+        int storedCount = Objects.requireNonNullElse(storedCounts.remove(getKey(siteId, groupId, 0)), 0);
+        for (int index = 0; index < storedCount; index++) {
             writer.delete(getKey(siteId, groupId, index));
         }
-        deleteRows(getKey(siteId, groupId, stagedCount), getKey(siteId, groupId, Integer.MAX_VALUE));
+        deleteRows(getKey(siteId, groupId, storedCount), getKey(siteId, groupId, Integer.MAX_VALUE));
     }
 
     /** Deletes all chunks of a site that has restarted or left. */
     void discardSite(int siteId) {
         byte[] start = beginKey(siteId).toByteArray();
         stagedGroups.keySet().removeIf(key -> Arrays.mismatch(key, start) == start.length);
+        storedCounts.keySet().removeIf(key -> Arrays.mismatch(key, start) == start.length);
         deleteRows(start, beginKey(siteId + 1).toByteArray());
     }
 

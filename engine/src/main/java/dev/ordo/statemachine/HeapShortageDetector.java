@@ -12,7 +12,7 @@ final class HeapShortageDetector {
     /** The commits of one entry were admitted for up to this part of the smallest declared heap. */
     private static final int HEAP_DIVISOR = 2;
 
-    private static final long TYPICAL_CHUNK_BYTES = 128 << 10;
+    static final long TYPICAL_CHUNK_BYTES = 128 << 10;
 
     private final StoreReader state;
     private final ChunkTable chunks;

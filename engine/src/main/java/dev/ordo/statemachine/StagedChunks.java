@@ -5,6 +5,7 @@ import dev.ordo.storage.StagedWrites;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The first chunks of a large transaction, decoded and staged as they arrive, so that its commit has little left to do. */
 final class StagedChunks {
@@ -13,10 +14,16 @@ final class StagedChunks {
 
     final List<Step> steps = new ArrayList<>();
     final StagedWrites writes;
+
+    /** Null if no slot retains changes, or if another transaction has written one of its rows. */
+    @Nullable
+    StagedCapture capture;
+
     private boolean hasStructuralWrite;
     private long heapBytes;
 
-    StagedChunks(StoreWriter writer) {
+    StagedChunks(StoreWriter writer, @Nullable CapturedTables tables) {
+        this.capture = tables == null ? null : new StagedCapture(writer, tables);
         this.writes = writer.createStagedWrites();
     }
 
@@ -30,7 +37,16 @@ final class StagedChunks {
             hasStructuralWrite |= write.isStructural();
             if (!hasStructuralWrite) {
                 writes.addWrite(write.key(), write.value());
+                if (capture != null) {
+                    capture.addWrite(write);
+                }
             }
+        }
+    }
+
+    void recordOtherWrites(List<Write> otherWrites) {
+        if (capture != null && capture.sharesRow(otherWrites)) {
+            capture = null;
         }
     }
 
@@ -40,6 +56,6 @@ final class StagedChunks {
     }
 
     long getHeapBytes() {
-        return heapBytes;
+        return heapBytes + (capture == null ? 0 : capture.getHeapBytes());
     }
 }

@@ -288,7 +288,7 @@ public final class StateMachine {
             }
             case Message.WatchTable watch -> watches.watchTable(watch.storageId(), record.getOrderedTimeMillis());
             case Message.Attach attach -> AttachmentTable.attach(writer, originSiteId, attach);
-            case Message.Chunk chunk -> chunks.store(originSiteId, chunk);
+            case Message.Chunk chunk -> chunks.store(originSiteId, chunk, changes.getTables());
             case Message.DiscardChunks discard -> chunks.discardGroup(originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.FinalizeUpgrade upgrade -> {

@@ -189,10 +189,14 @@ final class TransactionProcessor {
                             .formatted(chunkCount, commit.chunkCount())));
         }
         StagedChunks staged = chunks.findStaged(originSiteId, commit);
-        // An index build drops some writes, and the change capture reads the row before each write.
-        if (staged != null && staged.hasStagedAllWrites() && indexCatchUp == null && changes.getTables() == null) {
+        // An index build drops some writes.
+        if (staged != null
+                && staged.hasStagedAllWrites()
+                && indexCatchUp == null
+                && changes.canCaptureStaged(staged.capture)) {
             return processStagedChunks(staged, commit.snapshotSeqno());
         }
+        writer.awaitCapacity(chunkCount * HeapShortageDetector.TYPICAL_CHUNK_BYTES);
         // All reads precede the first write, so nothing is applied before the last read has been certified.
         for (int index = 0; index < chunkCount; index++) {
             Step step = chunks.readChunk(originSiteId, commit, index);
@@ -213,6 +217,7 @@ final class TransactionProcessor {
             }
         }
         staged.steps.forEach(step -> watches.recordWrites(step.writes()));
+        changes.captureStaged(staged.capture);
         staged.writes.applyWrites();
         return Outcome.Applied.INSTANCE;
     }
@@ -228,6 +233,7 @@ final class TransactionProcessor {
                         .filter(Predicate.not(indexCatchUp::isOutdated))
                         .toList();
         watches.recordWrites(writes);
+        chunks.recordWrites(writes);
         for (int i = 0; i < writes.size(); i++) {
             changes.captureWrite(writes.get(i), certifiedReads);
             writes.get(i).applyTo(writer);

@@ -11,12 +11,24 @@ import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StateMachine;
+import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.TableWatches;
+import dev.ordo.statemachine.Write;
+import dev.ordo.storage.Cursor;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Store;
 import dev.ordo.storage.StoreWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class OpenCommitBugsTest {
+/** What the commit of a large transaction leaves to the apply thread. */
+class LargeCommitTest {
     private final VirtualCluster cluster = new VirtualCluster(1);
     private final TestClient client = cluster.connect(1);
 
@@ -29,11 +41,10 @@ class OpenCommitBugsTest {
         long commitSeqno = client.commit();
 
         int writeCount = countCommitWrites(1, commitSeqno);
-        ExpectedFailure.assertStillFails(
-                "to be less than", () -> assertThat(writeCount).isLessThan(1000));
+        assertThat(writeCount).isLessThan(1000);
     }
 
-    /** A restart leaves the chunks unstaged, as a transaction of over an eighth of the heap does. */
+    /** A restart leaves the chunks unstaged, as a transaction of over a quarter of the heap does. */
     @Test
     void unstagedLargeTransactionLeavesLittleWorkToItsCommit() {
         client.run("CREATE TABLE notes (id int PRIMARY KEY)");
@@ -44,6 +55,55 @@ class OpenCommitBugsTest {
         int writeCount = countCommitWrites(commitSeqno - 1, commitSeqno);
         ExpectedFailure.assertStillFails(
                 "to be less than", () -> assertThat(writeCount).isLessThan(1000));
+    }
+
+    /** Blind writes are the ones that commit although another transaction has written their rows meanwhile. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT 1", "DELETE FROM notes WHERE id = 7", "ALTER TABLE notes REPLICA IDENTITY FULL", ""})
+    void stagedCaptureStoresTheSameStreamAsSingleWrites(String concurrentStatement) {
+        client.run("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+        client.run("INSERT INTO notes SELECT n, repeat('x', 100) FROM generate_series(1, 1000) n");
+        client.run("CREATE PUBLICATION changes FOR TABLE notes");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "changes", 1, 0));
+        MemoryStore store = cluster.getSite(1).store;
+        List<Write> puts = listRows(store).stream()
+                .filter(row -> TableWatches.getStorageId(row.key()) >= 0)
+                .toList();
+        List<Write> deletions =
+                puts.stream().map(row -> new Write(row.key(), null, null)).toList();
+        cluster.apply(new Message.Chunk(1, 0, new Step(null, List.of(), deletions).encode()));
+        cluster.apply(new Message.Chunk(1, 1, new Step(null, List.of(), puts).encode()));
+        if (concurrentStatement.isEmpty()) {
+            cluster.apply(new Message.Chunk(2, 0, new Step(null, List.of(), deletions.subList(5, 9)).encode()));
+            cluster.apply(new Message.Commit(store.getPublishedSeqno(), 0, null, List.of(), 2, 1));
+        } else {
+            client.run(concurrentStatement);
+        }
+        long restartSeqno = store.getPublishedSeqno();
+        cluster.apply(new Message.Commit(restartSeqno, 0, null, List.of(), 1, 2));
+
+        Store restartedStore = store.copyAt(restartSeqno);
+        StateMachine restarted = Engine.createOfflineStateMachine(restartedStore, List.of());
+        cluster.listEntries().stream()
+                .filter(entry -> entry.seqno() > restartSeqno && entry.seqno() <= store.getPublishedSeqno())
+                .forEach(entry -> restarted.apply(new DecodedEntry(entry)));
+        restarted.publish();
+        assertThat(client.run("SELECT count(*) FROM notes")).containsExactly("1000");
+        assertThat(Arrays.mismatch(
+                        new Step(null, List.of(), listRows(store)).encode(),
+                        new Step(null, List.of(), listRows(restartedStore)).encode()))
+                .isEqualTo(-1);
+    }
+
+    private static List<Write> listRows(Store store) {
+        List<Write> rows = new ArrayList<>();
+        try (Cursor cursor = store.getWriter().scan(new byte[0], null, false, ReadMode.BLOCKING)) {
+            while (cursor.next()) {
+                rows.add(new Write(cursor.getKey(), cursor.getValue(), null));
+            }
+        }
+        return rows;
     }
 
     /** Applies the entries after startSeqno again, and returns the number of rows that the one at commitSeqno writes one by one. */

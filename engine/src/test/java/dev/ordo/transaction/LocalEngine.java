@@ -49,7 +49,7 @@ public final class LocalEngine implements AutoCloseable {
         MemoryStore memoryStore = new MemoryStore();
         Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
             try {
-                return method.getName().equals("getWritePressure")
+                return method.getName().endsWith("Pressure")
                         ? (Object) writePressure
                         : method.invoke(memoryStore, arguments);
             } catch (InvocationTargetException e) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +154,18 @@ final class OverlayWriter implements StoreWriter {
         if (!replaced.equals(layers)) {
             reclaimer.retire(replaced, base.seqno);
         }
-        while (writeBehind.getSealedBytes() > 2 * options.overlayBytes() && writeBehind.isWriting()) {
+        awaitWriteBehind(writeBehind::getBacklogBytes);
+    }
+
+    @Override
+    public void awaitCapacity(long byteCount) {
+        if (byteCount > maxGenerationBytes) {
+            awaitWriteBehind(writeBehind::getSealedBytes);
+        }
+    }
+
+    private void awaitWriteBehind(LongSupplier unwrittenBytes) {
+        while (unwrittenBytes.getAsLong() > 2 * options.overlayBytes() && writeBehind.isWriting()) {
             writeBehind.checkHealthy();
             LockSupport.parkNanos(BACKPRESSURE_POLL_NANOS);
         }

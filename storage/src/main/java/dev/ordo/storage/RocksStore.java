@@ -138,10 +138,19 @@ public final class RocksStore implements Store {
 
     @Override
     public double getWritePressure() {
+        return computePressure(writeBehind.getSealedBytes());
+    }
+
+    @Override
+    public double getBacklogPressure() {
+        return computePressure(writeBehind.getBacklogBytes());
+    }
+
+    private double computePressure(long unwrittenBytes) {
         long limitBytes = options.overlayBytes();
         return Math.max(
                 writeBehind.getCompactionPressure(),
-                RocksDatabase.interpolate(writeBehind.getSealedBytes(), limitBytes / 2, limitBytes));
+                RocksDatabase.interpolate(unwrittenBytes, limitBytes / 2, limitBytes));
     }
 
     /** Returns why rows cannot reach the disk at present. The store stays readable, and resumes by itself. */

@@ -31,8 +31,13 @@ public interface Store extends AutoCloseable {
     /** Returns the seqno, inclusive, through which the state survives a crash. The log is needed only after it. */
     long getFlushedSeqno();
 
-    /** Returns 0 when the disk keeps up, rising to 1 where admission control must refuse all new updates. */
+    /** Returns 0 when the disk keeps up, rising to 1 where the unwritten data is at its bound. */
     double getWritePressure();
+
+    /** As {@link #getWritePressure}, without one large entry. At 1, admission control must refuse all new updates. */
+    default double getBacklogPressure() {
+        return getWritePressure();
+    }
 
     /** Stops the store. The writer must be idle; snapshots that are still held stay readable until closed. */
     @Override

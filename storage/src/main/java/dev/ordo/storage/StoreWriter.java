@@ -23,6 +23,9 @@ public interface StoreWriter extends StoreReader {
     /** Returns an empty set of writes. Applying a large one takes far less time than its single writes would. */
     StagedWrites createStagedWrites();
 
+    /** Announces single writes of byteCount. If they are large, it waits until the heap is free of an earlier large entry. */
+    default void awaitCapacity(long byteCount) {}
+
     /**
      * Makes all writes so far visible atomically, as the snapshot at the last begun seqno. Blocks only when unwritten
      * data is at its hard limit, far past a {@link Store#getWritePressure()} of 1.

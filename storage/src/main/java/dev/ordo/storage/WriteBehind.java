@@ -75,8 +75,8 @@ final class WriteBehind implements Runnable {
     }
 
     void submit(Generation generation) {
-        sealedBytes.addAndGet(generation.getSizeBytes());
         sealed.add(generation);
+        sealedBytes.addAndGet(generation.getSizeBytes());
         LockSupport.unpark(thread);
     }
 
@@ -98,6 +98,24 @@ final class WriteBehind implements Runnable {
 
     long getSealedBytes() {
         return sealedBytes.get();
+    }
+
+    /** Returns the size of the largest sealed generation if a single large entry has made it, and otherwise 0. */
+    private long getLargeEntryBytes() {
+        long minBytes = options.overlayBytes() / 4;
+        long maxBytes = 0;
+        if (sealedBytes.get() > minBytes) {
+            for (Generation generation : sealed) {
+                maxBytes = Math.max(maxBytes, generation.getSizeBytes());
+            }
+        }
+        return maxBytes > minBytes ? maxBytes : 0;
+    }
+
+    /** Returns the sealed bytes that show the disk to be behind. One large entry does not. */
+    long getBacklogBytes() {
+        long largeEntryBytes = getLargeEntryBytes();
+        return sealedBytes.get() - largeEntryBytes;
     }
 
     /** Returns whether a generation is ready for RocksDB, so that the sealed bytes will fall without the writer. */
@@ -209,8 +227,8 @@ final class WriteBehind implements Runnable {
             BaseSnapshot base = new BaseSnapshot(context, generation.getLastSeqno());
             reclaimer.addBase(base);
             latestBase = base;
-            sealed.remove();
             sealedBytes.addAndGet(-generation.getSizeBytes());
+            sealed.remove();
             if (!sealed.isEmpty()) {
                 maintain();
             }

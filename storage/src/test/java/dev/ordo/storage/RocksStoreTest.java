@@ -175,6 +175,16 @@ class RocksStoreTest {
         }
     }
 
+    @Test
+    void oneLargeEntryIsNoBacklog() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            writeEntry(store, 1, new byte[1 << 20]);
+            assertThat(store.getBacklogPressure()).isZero();
+            writeEntry(store, 2, new byte[1 << 20]);
+            assertThat(store.getBacklogPressure()).isEqualTo(1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsSnapshotsThatPinMoreThanTheOverlayLimit(boolean stagesWrites) {

@@ -138,7 +138,7 @@ public final class AdmissionControl {
 
     private void takeSample(long nowNanos) {
         if (minApplyDelayNanos != Long.MAX_VALUE) {
-            long pressureDelayNanos = (long) (store.getWritePressure() / TARGET_WRITE_PRESSURE * TARGET_DELAY_NANOS);
+            long pressureDelayNanos = (long) (store.getBacklogPressure() / TARGET_WRITE_PRESSURE * TARGET_DELAY_NANOS);
             applyDelayNanos = Math.max(minApplyDelayNanos, pressureDelayNanos);
             progress.setLocalDelay(Math.max(applyDelayNanos, controller.getDelayNanos()), nowNanos);
             minApplyDelayNanos = Long.MAX_VALUE;
@@ -174,7 +174,7 @@ public final class AdmissionControl {
         if (pendingBytes + submitter.getQueue(TrafficClass.BULK).getPendingBytes() > MAX_PENDING_BYTES) {
             throw createRefusal("its pending updates exceed maxPendingBytes=" + MAX_PENDING_BYTES);
         }
-        if (store.getWritePressure() >= 1) {
+        if (store.getBacklogPressure() >= 1) {
             throw createRefusal("its disk is behind");
         }
     }
