@@ -10,7 +10,7 @@ Cause: `pg_depend` had no rows for indexes, constraints and triggers, so an arch
 A trigger or publication on any other table conflicts with a load too.
 
 Fix: `pg_depend` has those rows. After a conflict, COMMIT repeats a load that followed TRUNCATE, if its table is unchanged and
-empty.
+empty. While no slot exists, a publication does not keep it from being staged.
 
 Cost: such a load keeps up to 32 MiB of rows until its block ends.
 

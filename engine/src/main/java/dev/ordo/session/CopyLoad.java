@@ -22,6 +22,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.statemachine.SlotTable;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.ContinuedStatement;
 import dev.ordo.transaction.Transaction;
@@ -239,6 +240,11 @@ final class CopyLoad {
         return true;
     }
 
+    /** A restore creates its publications beside its loads. Any other load must survive the creation of a slot. */
+    private static boolean mayHaveSlot(boolean isRestore, KeyValueTransaction keyspace) {
+        return !isRestore || SlotTable.hasRetainingSlot(keyspace);
+    }
+
     private static boolean hasRows(Table table, KeyValueTransaction keyspace) {
         byte[] prefix = TableLayout.encodePrefix(table.storageId());
         try (KeyValueCursor rows = keyspace.scan(prefix, KeyCodec.getPrefixEnd(prefix), false)) {
@@ -262,8 +268,9 @@ final class CopyLoad {
     private Transaction.Operation<Boolean> createFinishOperation() {
         SqlEngine sqlEngine = context.engine.getSqlEngine();
         int loadOid = stagedLoadOid;
+        boolean isRestore = followsTruncation;
         return (keyspace, sqlContext) -> {
-            sqlEngine.getStagedLoads(keyspace, sqlContext).finish(loadOid);
+            sqlEngine.getStagedLoads(keyspace, sqlContext).finish(loadOid, () -> mayHaveSlot(isRestore, keyspace));
             return true;
         };
     }
@@ -287,7 +294,8 @@ final class CopyLoad {
     /** Opens a part, with the rows of its previous attempt if there was one. */
     private RowInserter openNextPart(Transaction transaction) {
         RowInserter opened = openInserter(transaction, ReadMode.BLOCKING);
-        if (!opened.getColumns().equals(columns)) {
+        if (!ResultColumn.haveSameDescription(opened.getColumns(), columns)
+                || !listColumnIds(opened.getColumns()).equals(listColumnIds(columns))) {
             throw new SqlException(SqlState.OBJECT_IN_USE, "the table's columns changed during COPY");
         }
         inserter = opened;
@@ -299,6 +307,12 @@ final class CopyLoad {
             }
             return opened;
         });
+    }
+
+    private static List<List<Integer>> listColumnIds(List<ResultColumn> columns) {
+        return columns.stream()
+                .map(column -> List.of(column.tableOid(), column.columnId()))
+                .toList();
     }
 
     /** Returns whether a part is ready to commit. */
@@ -363,7 +377,10 @@ final class CopyLoad {
         stagedLoadOid = context.engine
                 .getSqlEngine()
                 .getStagedLoads(keyspace, sqlContext)
-                .tryBegin(partInserter.getTableOid(), Math.toIntExact(rowCount));
+                .tryBegin(
+                        partInserter.getTableOid(),
+                        Math.toIntExact(rowCount),
+                        () -> mayHaveSlot(followsTruncation, keyspace));
         return stagedLoadOid != 0;
     }
 

@@ -148,7 +148,7 @@ final class ReturnedRows {
             }
         }
         ownEntries
-                .subMap(read.key(), end)
+                .subMap(read.key(), Arrays.compareUnsigned(read.key(), end) < 0 ? end : read.key())
                 .forEach((key, value) -> keys.add(isOfTable ? key : IndexLayout.decodeRowKey(prefix, key, value)));
     }
 

@@ -85,6 +85,33 @@ class LargeCopyTest extends ServerFixture {
                 .containsExactly(ROW_COUNT + "|" + ROW_COUNT * (ROW_COUNT + 1) / 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void publicationOfAnotherJobStopsALoadOnlyIfASlotExists(boolean createsSlot) throws IOException {
+        client.queryRows("BEGIN; TRUNCATE TABLE ONLY notes");
+        otherClient.queryRows("CREATE PUBLICATION changes FOR ALL TABLES");
+        sendRows();
+        assertThat(completeCopy("")).containsExactly("C:COPY " + ROW_COUNT, "Z:T");
+        if (createsSlot) {
+            otherClient.queryRows("SELECT pg_create_logical_replication_slot('changes', 'pgoutput')");
+        }
+
+        assertThat(client.query("COMMIT")).startsWith(createsSlot ? "E:40001" : "C:COMMIT");
+    }
+
+    @Test
+    void stagedLoadSurvivesANewEnumLabel() throws IOException {
+        client.queryRows("CREATE TYPE state AS ENUM ('open'); CREATE TABLE orders (status state, body text)");
+        client.add('Q', "COPY orders FROM STDIN").readUntil("G");
+        otherClient.queryRows("ALTER TYPE state ADD VALUE 'draft' BEFORE 'open'");
+        for (int index = 0; index < 33; index++) {
+            client.copyData("open\t" + "x".repeat(1 << 20) + "\n").send();
+        }
+
+        assertThat(client.add('c').readUntilReady()).contains("C:COPY 33");
+        assertThat(client.queryRows("SELECT DISTINCT status FROM orders")).containsExactly("open");
+    }
+
     @Test
     void blockContinuesAfterItsStagedLoadAndCanRollItBack() throws IOException {
         client.queryRows("ALTER TABLE notes ADD loaded_at timestamptz DEFAULT now(); SET app.job = 'none'");

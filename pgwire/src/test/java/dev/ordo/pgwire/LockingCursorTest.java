@@ -51,6 +51,12 @@ class LockingCursorTest extends ServerFixture {
         fetchAroundDeletion("SELECT id FROM " + relation + " s ORDER BY id FOR UPDATE OF s");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT id FROM (%s) s", "WITH s AS (%s) SELECT id FROM s"})
+    void lockingSubqueryFillsItsLimit(String query) throws IOException {
+        fetchAroundDeletion(query.replace("%s", "SELECT id FROM seats ORDER BY id + sold LIMIT 3 FOR UPDATE"));
+    }
+
     @Test
     void rowsOfAWithQueryAreNotLocked() throws IOException {
         fetchAroundDeletion(

@@ -13,6 +13,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,14 +34,14 @@ public final class StagedLoads {
 
     /**
      * Hides the insertedRowCount rows that the transaction has inserted, and returns the oid of the load. Returns 0 if
-     * the table has other rows, is being changed, is published, or has a foreign key, whose parent rows could be deleted meanwhile.
+     * the table has other rows, is being changed, is published while mayHaveSlot, or has a foreign key, whose parent rows could be deleted meanwhile.
      */
-    public int tryBegin(int tableOid, int insertedRowCount) {
+    public int tryBegin(int tableOid, int insertedRowCount, BooleanSupplier mayHaveSlot) {
         Table table = context.getTable(tableOid);
         SchemaChangeCommands changes = new SchemaChangeCommands(context);
         // The second scan puts the table's emptiness into the read set, where only a staged load needs it.
         if (!table.foreignKeys().isEmpty()
-                || isPublished(table)
+                || (isPublished(table) && mayHaveSlot.getAsBoolean())
                 || !changes.getChangesOn(tableOid).stream().allMatch(SchemaChange::isLoad)
                 || context.support.withUnrecordedReads().hasMoreRowsThan(table, insertedRowCount)
                 || context.support.hasMoreRowsThan(table, insertedRowCount)) {
@@ -62,7 +63,7 @@ public final class StagedLoads {
     }
 
     /** Makes the loaded rows the rows of the table. */
-    public void finish(int loadOid) {
+    public void finish(int loadOid, BooleanSupplier mayHaveSlot) {
         SchemaChange load = getLoad(loadOid);
         Table table = context.getTable(load.tableOid());
         if (!context.isEmpty(table)) {
@@ -72,7 +73,7 @@ public final class StagedLoads {
                                     .formatted(table.name()))
                     .withHint("Nothing was loaded. Run the COPY again.");
         }
-        if (isPublished(table)) {
+        if (isPublished(table) && mayHaveSlot.getAsBoolean()) {
             throw new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
                             "could not serialize access: \"%s\" was published during COPY".formatted(table.name()))

@@ -111,6 +111,9 @@ final class ResultClauses {
             BitSet keptSlots = Source.unite(
                     Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
             lateSetCalls.forEach(call -> keptSlots.or(Source.collectSlots(call.arguments())));
+            if (fetchCondition != null) {
+                fetchCondition.collectSlots(keptSlots);
+            }
             boolean isBounded = !isDistinctLast
                     && lateSetCalls.isEmpty()
                     && claimedKeySlots.isEmpty()

@@ -132,7 +132,8 @@ final class SelectBinder {
     @SuppressWarnings("ReferenceEquality")
     private @Nullable Scalar addRowVersions() {
         LockableRows lockableRows = binder.lockableRows;
-        if (query != binder.lockingCursorQuery || lockableRows == null) {
+        boolean isOutermost = query == binder.lockingCursorQuery;
+        if (lockableRows == null || (!isOutermost && query.locking().isEmpty())) {
             return null;
         }
         List<Scalar> keys = new ArrayList<>();
@@ -147,8 +148,10 @@ final class SelectBinder {
             }
         }
         RowVersions versions = new RowVersions(keys);
-        targets.add(new NamedValue("versions", versions));
-        return new RowsUnchanged(versions);
+        if (isOutermost) {
+            targets.add(new NamedValue("versions", versions));
+        }
+        return keys.isEmpty() ? null : new RowsUnchanged(versions);
     }
 
     private ExpressionBinder createBinder(String clauseName) {
