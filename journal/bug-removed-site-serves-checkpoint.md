@@ -4,7 +4,7 @@ Status: fixed
 
 Found by the independent test of the core's fixes, as a lead; the other two cases by reading the code.
 
-Symptom: after its restart, a removed site reported `rejoining` and gave its outdated rows to an empty site. It served only members of its own
+Symptom: after its restart, a removed site reported `rejoining` and gave its outdated rows to an empty site, and `recover-majority` ended its process. It served only members of its own
 last configuration, which had a right to those rows. A modified program with a removed site's key could also fetch new payloads, or request a configuration.
 
 Cause: `Heartbeats` took a restarted site outside its configuration for a new one, and `Recovery` did not check the donor's own membership.

@@ -24,6 +24,7 @@ final class AbsentVoterWait {
     private final boolean hasUncertainTail;
     private final RunRecord runRecord;
     private final boolean knowsUnconfiguredSites;
+
     private long heardSet;
 
     /** For how long the first site to start after a total outage had run when this site started. */
@@ -60,6 +61,9 @@ final class AbsentVoterWait {
         if (runRecord == RunRecord.COMPLETE) {
             return false;
         }
+        if (awaitsLaterLog()) {
+            return true;
+        }
         long reportedSet =
                 peers.selectWithSelf(peer -> peer.isConnected && !peer.lastPosition.isAfter(log.getLastPosition()));
         boolean isFounding = log.getLastView() == 0;
@@ -85,6 +89,15 @@ final class AbsentVoterWait {
             return isUptimeBelow(EXTENDED_TIMEOUTS);
         }
         return site.getElapsedNanos() + earlierWaitNanos < DEFAULT_TIMEOUTS * site.failureTimeoutNanos;
+    }
+
+    /** A peer's later log may hold what this disk has lost. Copying it takes any time, and the peer may fall silent meanwhile. */
+    private boolean awaitsLaterLog() {
+        return peers.select(peer -> peer.lastPosition.isAfter(log.getLastPosition())
+                        && peer.report.serves(site.id)
+                        && (peer.report.hears(site.id) || peer.relaySiteId != 0)
+                        && site.getNanosSince(peer.heardNanos) < DEFAULT_TIMEOUTS * site.failureTimeoutNanos)
+                != SiteSet.EMPTY;
     }
 
     private boolean isUptimeBelow(int timeoutCount) {

@@ -98,7 +98,9 @@ final class MembershipAdministration {
      */
     synchronized String recoverMajority(boolean acceptsDataLoss) throws InterruptedException {
         BroadcastStatus status = confirmLostMajority(acceptsDataLoss ? MIN_OUTAGE_DURATION : Duration.ZERO);
-        if (status.participation() == Participation.STATE_TRANSFER || status.participation() == Participation.REMOVED) {
+        if (status.participation() == Participation.STATE_TRANSFER
+                || status.participation() == Participation.REMOVED
+                || status.configuration().findSite(status.siteId()).isEmpty()) {
             throw createWrongState(
                     "site %d is removed or has no complete state; connect to another site".formatted(status.siteId()));
         }

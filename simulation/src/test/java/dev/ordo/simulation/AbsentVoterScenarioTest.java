@@ -63,6 +63,31 @@ class AbsentVoterScenarioTest {
     }
 
     @Test
+    void waitsUntilItHasCopiedLogOfConnectedHolder() {
+        Scenario scenario = Scenario.start(5);
+        IntStream.of(4, 5).forEach(scenario.cluster::kill);
+        scenario.loop.runFor(SECOND);
+        SimulatedDisk image = scenario.cluster.getSite(2).disk.copy();
+        scenario.loop.runFor(8 * SECOND);
+        scenario.application.stopLoad();
+        scenario.loop.runFor(SECOND);
+        long committedSeqno = scenario.getStatus(1).stableSeqno();
+        IntStream.of(1, 2, 3).forEach(scenario.cluster::kill);
+        scenario.loop.runFor(SECOND);
+        scenario.cluster.getSite(2).disk = image;
+        // The holder's disk delays the copy beyond the wait.
+        scenario.cluster.getSite(1).diskStalledUntilNanos = scenario.loop.getNowNanos() + 25 * SECOND;
+
+        IntStream.of(2, 4, 5).forEach(scenario.cluster::start);
+        scenario.loop.runFor(5 * SECOND);
+        scenario.cluster.start(1);
+        scenario.loop.runFor(30 * SECOND);
+
+        scenario.awaitActive(1, 2, 4, 5);
+        assertThat(scenario.getStatus(2).stableSeqno()).isGreaterThan(committedSeqno);
+    }
+
+    @Test
     void reportsLostEntriesAlthoughLogsAreTrimmed() {
         Scenario scenario = Scenario.start(1, ClusterOptions.createDefault(3).withRetainedEntryCount(1000));
         scenario.network.isolate(3);
