@@ -8,7 +8,8 @@ Symptom: the index build failed with 42501, so the restored table accepted dupli
 
 Cause: the build runs as the table's owner, whose GRANT of USAGE comes last, and each call of a standard body checked USAGE for its names.
 
-Fix: such a body needs no USAGE for an enum, or for a routine without SECURITY DEFINER. Other names still do, because any role can mark a
+Fix: such a body needs no USAGE for an enum, or for a routine without SECURITY DEFINER whose defaults name no object.
+Other names still do, because any role can mark a
 body as a standard one.
 
 Test: `RestoreOrderTest.indexOnAStandardBodyIsBuiltBeforeItsOwnerMayUseItsSchema`.

@@ -104,7 +104,10 @@ class RestoreOrderTest extends ServerFixture {
         client.queryRows("""
                 CREATE ROLE app; CREATE SCHEMA shop;
                 CREATE FUNCTION shop.count_seats() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM seats);
-                CREATE FUNCTION read_count() RETURNS bigint RETURN shop.count_seats()""");
+                CREATE FUNCTION read_count() RETURNS bigint RETURN shop.count_seats();
+                CREATE FUNCTION shop.get_count(n bigint DEFAULT shop.count_seats()) RETURNS bigint RETURN n;
+                CREATE FUNCTION read_default() RETURNS bigint RETURN shop.get_count()""");
+        assertThat(client.query("SET ROLE app; SELECT read_default()")).contains("E:42501");
         assertThat(client.query("SET ROLE app; SELECT read_count()")).contains("E:42501");
     }
 

@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.EnumDefinition;
+import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
@@ -305,7 +306,7 @@ final class Binder {
     /** As in PostgreSQL, a stored definition needs USAGE on a routine's schema only when it is created. */
     void checkExecutePrivilege(Routine routine) {
         // Any role can mark a body as a standard one, but gains nothing by a routine that it could copy from pg_proc.
-        boolean isStoredCall = definitionNesting > 0 || (isInStandardBody() && !routine.isSecurityDefiner());
+        boolean isStoredCall = definitionNesting > 0 || (isInStandardBody() && isCopyable(routine));
         if (!isStoredCall
                 || !access.hasPrivilege(routine, Privilege.EXECUTE)
                 || (!access.hasSchemaUsage(routine) && usesOldBehavior("a stored call in a schema without USAGE"))) {
@@ -342,6 +343,15 @@ final class Binder {
     /** Returns whether construct, which earlier releases accepted, is refused. A stored definition keeps its meaning. */
     boolean refusesConstruct(String construct) {
         return isInStatementText() && nameRecorder == null && !isInStandardBody() && !usesOldBehavior(construct);
+    }
+
+    /** Returns whether a copy of routine would behave alike. Its defaults are stored calls, which need no USAGE. */
+    private boolean isCopyable(Routine routine) {
+        return !routine.isSecurityDefiner()
+                && routine.parameters().stream()
+                        .map(Routine.Parameter::defaultValue)
+                        .allMatch(value -> value == null
+                                || NameRewriter.findReferences(catalog, value).isEmpty());
     }
 
     private boolean isInStandardBody() {
