@@ -387,6 +387,7 @@ public final class Broadcast {
                 logServer.handlePayloadRequest(peer, getSender(request.requesterSiteId()), request);
             case LogRequest request -> logServer.handleLogRequest(peer, request);
             case LogResponse response -> {
+                response.entries().forEach(submissions::checkOwnPayload);
                 election.observeView(response.view());
                 repair.handleResponse(peer, response);
             }

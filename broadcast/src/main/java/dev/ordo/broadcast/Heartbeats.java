@@ -89,7 +89,7 @@ final class Heartbeats {
             return false;
         }
         SiteReport report = heartbeat.report();
-        rejoining.handleHeartbeat(peer.id, heartbeat);
+        rejoining.handleHeartbeat(peer.id, heartbeat, stability.getAck());
         election.handleStanding(peer, report.standing());
         peer.recordAck(report.ack());
         stability.handleStablePosition(peer, report.stablePosition());

@@ -62,9 +62,10 @@ final class Rejoining {
     /**
      * Marks the disk suspect if it lacks something that the peer has seen from this site.
      *
+     * @param latestAck this incarnation's, which no later view invalidates as evidence
      * @throws RollbackException if the site already votes, or if its memory was rolled back too
      */
-    void handleHeartbeat(int peerId, Heartbeat heartbeat) {
+    void handleHeartbeat(int peerId, Heartbeat heartbeat, LogPosition latestAck) {
         absentVoterWait.handleHeartbeat(peerId, heartbeat);
         if (heartbeat.echo().incarnation() == site.incarnation
                 && heartbeat.echo().sentNanos() > site.getElapsedNanos()) {
@@ -73,7 +74,8 @@ final class Rejoining {
                             .formatted(peerId, heartbeat.echo().sentNanos(), site.getElapsedNanos()));
         }
         if (election.isVoting()) {
-            if (lacksAck(heartbeat, election.getView(), log.getLastPosition())) {
+            if (lacksAck(heartbeat, election.getView(), log.getLastPosition())
+                    || (latestAck.view() != 0 && heartbeat.seenAck().isAfter(latestAck))) {
                 throw new RollbackException("peerId=%d has this site's ack=%s, but the log ends at position=%s"
                         .formatted(peerId, heartbeat.seenAck(), log.getLastPosition()));
             }

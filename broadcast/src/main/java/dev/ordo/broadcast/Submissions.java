@@ -1,7 +1,9 @@
 package dev.ordo.broadcast;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The origin's side of ordering: it sends this site's payloads, and resubmits them until they are stable. */
 final class Submissions {
@@ -65,6 +67,24 @@ final class Submissions {
         unsentPayloads.addLast(payload);
         unsentBytes += Entry.estimateBytes(payload);
         return lastCounter;
+    }
+
+    /**
+     * Throws {@link RollbackException} if {@code entry} has a payload of this incarnation that this process did not submit. Its
+     * memory was then restored from a snapshot, and it would take that payload's outcome for a pending one's.
+     */
+    void checkOwnPayload(Entry entry) {
+        if (entry.body() instanceof Payload logged
+                && logged.originSiteId() == site.id
+                && logged.incarnation() == site.incarnation
+                && (logged.counter() > lastCounter
+                        || Stream.concat(sentPayloads.stream().map(SentPayload::payload), unsentPayloads.stream())
+                                .takeWhile(pending -> pending.counter() <= logged.counter())
+                                .anyMatch(pending -> pending.counter() == logged.counter()
+                                        && !Arrays.equals(pending.data(), logged.data())))) {
+            throw new RollbackException("this process did not submit its payload with counter=%d at seqno=%d"
+                    .formatted(logged.counter(), entry.seqno()));
+        }
     }
 
     void endEpoch() {

@@ -82,6 +82,25 @@ class RaceTest implements Network, LogStore, DeliveryListener {
     }
 
     @Test
+    void stopsWhenPeerHasUnknownAckOfEarlierView() {
+        receive(3, new Ack(new LogPosition(2, 9)));
+
+        assertThatThrownBy(() -> receive(2, createHeartbeat(new Message.Echo(0, 0, 0), new LogPosition(1, 2))))
+                .isInstanceOf(RollbackException.class);
+    }
+
+    @Test
+    void stopsWhenLogHasOwnPayloadThatItDidNotSubmit() {
+        long counter = broadcast.submit(new byte[] {1});
+        receive(2, createResponseWithOwnPayload(counter, 1));
+
+        assertThatThrownBy(() -> receive(2, createResponseWithOwnPayload(counter, 2)))
+                .isInstanceOf(RollbackException.class);
+        assertThatThrownBy(() -> receive(2, createResponseWithOwnPayload(counter + 1, 1)))
+                .isInstanceOf(RollbackException.class);
+    }
+
+    @Test
     void haltsWhenAnotherProcessIsAdmittedWithItsSiteId() {
         receive(2, createOrder(1, 2, new Rejoin(1, broadcast.getIncarnation())));
         receive(2, new Order(1, 3, 2, List.of(new InlineBody(new Rejoin(1, 7)))));
@@ -215,6 +234,11 @@ class RaceTest implements Network, LogStore, DeliveryListener {
 
     private Message.Heartbeat createHeartbeat(Message.Echo echo, LogPosition seenAck) {
         return new Message.Heartbeat(1, nowNanos, SiteReport.UNKNOWN, echo, seenAck, 0, 0, Ordering.SEQUENCER);
+    }
+
+    private LogResponse createResponseWithOwnPayload(long counter, int content) {
+        Payload payload = new Payload(1, broadcast.getIncarnation(), counter, true, new byte[] {(byte) content});
+        return new LogResponse(1, 1, 2, List.of(new Entry(2, 1, 0, payload)));
     }
 
     private static View createView(long previousView, int sequencerId) {
