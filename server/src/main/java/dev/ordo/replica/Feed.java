@@ -3,6 +3,7 @@ package dev.ordo.replica;
 import dev.ordo.broadcast.Entry;
 import dev.ordo.broadcast.Payload;
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.coordinator.Timeouts;
 import dev.ordo.server.config.SiteAddress;
 import dev.ordo.statemachine.ReplicaHeader;
 import dev.ordo.statemachine.ReplicaTable;
@@ -42,6 +43,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
     private final BulkTransport.Handler donor;
     private final FanOut fanOut;
     private final long heartbeatIntervalNanos;
+    private final Duration readIdleTimeout;
     private boolean isClosed;
 
     public Feed(
@@ -60,6 +62,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         this.donor = donor;
         this.fanOut = new FanOut(engine.getSiteId());
         this.heartbeatIntervalNanos = failureTimeout.toNanos() / HEARTBEATS_PER_FAILURE_TIMEOUT;
+        this.readIdleTimeout = failureTimeout.multipliedBy(2).plusNanos(Timeouts.LEASE_RENEWAL_NANOS);
     }
 
     @Override
@@ -76,8 +79,12 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
             receiveMessages(channel);
         } else if (request instanceof FeedMessage.StartTransfer) {
             confirmMembership(channel);
-            donor.serveChannel(bulkChannel);
+            serveTransfer(bulkChannel);
         }
+    }
+
+    void serveTransfer(BulkChannel channel) throws IOException {
+        donor.serveChannel(new MemberChannel(channel, this::isMember));
     }
 
     private boolean isCurrent() {
@@ -110,7 +117,7 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         return entries;
     }
 
-    private void sendEntries(FeedChannel channel, FeedMessage.Subscribe request) {
+    void sendEntries(FeedChannel channel, FeedMessage.Subscribe request) {
         Optional<SiteAddress> address = Optional.ofNullable(request.address());
         address.ifPresent(fanOut::addFollower);
         // A replica that is ahead gets entries that it has, and recognizes a forked order by their views.
@@ -120,6 +127,12 @@ public final class Feed implements BulkTransport.Handler, AutoCloseable {
         try (channel) {
             while (true) {
                 long nowNanos = System.nanoTime();
+                // A replica cannot detect a one-way failure while entries arrive. The end of the feed makes it dial all
+                // sites.
+                if (channel.channel().getReadIdleTime().compareTo(readIdleTimeout) > 0) {
+                    throw sendRefusal(
+                            channel, false, "it has received nothing from this replica in " + readIdleTimeout);
+                }
                 if (nowNanos - lastConfirmationNanos >= MEMBERSHIP_INTERVAL_NANOS) {
                     confirmMembership(channel);
                     lastConfirmationNanos = nowNanos;

@@ -29,6 +29,11 @@ public interface BulkChannel extends AutoCloseable {
      */
     byte[] receive(Duration timeout) throws IOException;
 
+    /** Returns the time since any bytes arrived, also those of an incomplete message. */
+    default Duration getReadIdleTime() {
+        return Duration.ZERO;
+    }
+
     /** Closes the connection after the messages that were already sent. */
     @Override
     void close();

@@ -27,6 +27,7 @@ final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implem
     private final int peerId;
     private final Queue<byte[]> receivedMessages = new ArrayDeque<>();
     private volatile @Nullable Channel channel;
+    private volatile long lastReadNanos = System.nanoTime();
     private long receivedBytes;
     private long unsentBytes;
     private @Nullable String failure;
@@ -71,6 +72,7 @@ final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implem
         waitUntil(() -> !receivedMessages.isEmpty(), timeout);
         byte[] message = receivedMessages.remove();
         receivedBytes -= message.length + Channels.FRAME_HEADER_BYTES;
+        lastReadNanos = System.nanoTime(); // A full buffer may have suspended the reads.
         getChannel().config().setAutoRead(receivedBytes < BUFFER_BYTES);
         return message;
     }
@@ -114,6 +116,16 @@ final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implem
         receivedBytes += frame.readableBytes() + Channels.FRAME_HEADER_BYTES;
         context.channel().config().setAutoRead(receivedBytes < BUFFER_BYTES);
         notifyAll();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        lastReadNanos = System.nanoTime();
+    }
+
+    @Override
+    public Duration getReadIdleTime() {
+        return getChannel().config().isAutoRead() ? Duration.ofNanos(System.nanoTime() - lastReadNanos) : Duration.ZERO;
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.ordo.storage.MemoryStore;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import dev.ordo.transport.BulkChannel;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +45,35 @@ class FeedTest {
         assertThat(submittedLengths).containsExactly(Payload.MAX_DATA_BYTES);
     }
 
+    @Test
+    void sendsNoPartOfACheckpointToARemovedReplica() {
+        Feed feed = createFeed(Reflection.newProxy(Cluster.class, (_, _, _) -> null));
+        List<byte[]> frames = new ArrayList<>();
+
+        assertThatThrownBy(() -> feed.serveTransfer(createIdleChannel(frames))).hasMessageContaining("removed");
+        assertThat(frames).isEmpty();
+    }
+
+    @Test
+    void endsTheFeedOfAReplicaWhoseMessagesDoNotArrive() throws IOException {
+        Feed feed = createFeed(Reflection.newProxy(Cluster.class, (_, _, _) -> null));
+        List<byte[]> frames = new ArrayList<>();
+
+        feed.sendEntries(new FeedChannel(createIdleChannel(frames)), new FeedMessage.Subscribe(2, null));
+
+        assertThat(((FeedMessage.Refusal) FeedCodec.decodeMessage(frames.getLast())).reason())
+                .contains("received nothing");
+    }
+
+    private static BulkChannel createIdleChannel(List<byte[]> sentFrames) {
+        return Reflection.newProxy(BulkChannel.class, (_, method, arguments) -> switch (method.getName()) {
+            case "getPeerId" -> 64;
+            case "getReadIdleTime" -> Duration.ofSeconds(3);
+            case "send" -> sentFrames.add((byte[]) arguments[0]);
+            default -> null;
+        });
+    }
+
     private static Feed createFeed(Cluster cluster) {
         MemoryStore store = new MemoryStore();
         Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
@@ -56,7 +86,7 @@ class FeedTest {
                 cluster,
                 AppliedLog.createInMemory(1, 1),
                 new ReportRouter(1, (_, _) -> {}, (_, _) -> {}),
-                BulkChannel::close,
+                channel -> channel.send(new byte[1], Duration.ZERO),
                 Duration.ofSeconds(1));
     }
 }
