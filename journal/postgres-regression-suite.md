@@ -15,7 +15,7 @@ sanity were left out. The run before 0.2.0 selected other files, and had 71 othe
 
 | Outcome of 35,593 statements | At 784a217 | After the fixes |
 | --- | ---: | ---: |
-| The same result | 16,455 | 16,459 |
+| The same result | 16,455 | 16,457 |
 | The same SQLSTATE, often for a table that neither server created | 8,109 | 8,117 |
 | 0A000 | 9,520 | 9,526 |
 | Both fail, with different SQLSTATEs | 269 | 269 |
@@ -23,18 +23,19 @@ sanity were left out. The run before 0.2.0 selected other files, and had 71 othe
 | Only PostgreSQL fails | 124 | 116 |
 | `EXPLAIN` (577), or other rows from the system catalogs (216) | 793 | 793 |
 | The same rows, with other notices or another order of ties | 14 | 14 |
-| Other rows | 65 | 56 |
+| Other rows | 65 | 58 |
 
 The fixes were [the digits of floats](bug-k12-float-digits.md) and [three missing checks](bug-k10-invalid-statements-accepted.md).
 The 90 catalog differences that were read concern storage details, internal objects, the text of definitions, generated index names and a
 visible `tableoid`.
 
-| Cause of the 56 other rows | Count |
+| Cause of the 58 other rows | Count |
 | --- | ---: |
 | `SHOW` gives the mode in effect: serializable, and not deferrable | 22 |
 | Functions that return `EXPLAIN` output | 12 |
 | Ties that the query leaves unordered | 12 |
 | A table's file number (5), the database's name, the temporary schema, a sequence's reserved block | 8 |
+| `to_char` of a float beyond 15 digits. The run had a fix that was [undone](bug-upgrade-outdates-to-char-index.md) afterwards | 2 |
 | The tag of `CREATE TABLE AS EXECUTE ... WITH NO DATA`, which in PostgreSQL differs from that without `EXECUTE` | 2 |
 
 | The 116 that only Ordo accepts | Count |
@@ -62,7 +63,7 @@ The suite hardly counts the calls of volatile functions. 184 statements that do 
 | Difference | Reason |
 | --- | --- |
 | `right` at the lowest integer; `age` in a repeated hour | PostgreSQL overflows, and gives `-1 mons +30 days 23:20:00` for 20 minutes |
-| `hashtext`; the last digit of transcendental functions | Stored indexes depend on the values, and PostgreSQL's depend on its platform |
+| `hashtext`; `to_char` of a float; the last digit of transcendental functions | Stored indexes depend on the values |
 | `N'...'` keeps trailing spaces; a client's row limit does not stop a query with side effects | A change would silently drop data or writes of existing programs |
 | TRUNCATE under a cursor; `FOR UPDATE` in a read-only transaction; untyped parameters; arguments beside an infinite date | PostgreSQL only raises an error, and Ordo's result is consistent |
 | Volatile calls in `EXISTS`, in equal window calls, and in a set-returning SQL function under a limit | The counts follow from PostgreSQL's plans. Not attempted |

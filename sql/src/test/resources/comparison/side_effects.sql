@@ -166,7 +166,6 @@ select k::text from (values (1)) a (k) join (values (1::numeric(5, 2))) b (k) us
 select k::text from (values ('1 day'::interval(2))) a (k) join (values ('24 hours'::interval)) b (k) using (k)
 -- Floats.
 select avg(x)::text, sum(x)::text from (values ('-0'::float8)) v (x)
-select to_char(-0.01::float8, '9D9'), to_char(0.1::float8, '0D99999999999999999999'), to_char(1234.5678::real, '9999D9999')
 -- A BEFORE trigger's condition would see a generated column as null.
 create table squares (side integer, area integer generated always as (side * side) stored)
 create trigger large before insert on squares for each row when (new.area > 9) execute function add_order()
@@ -198,3 +197,6 @@ select count_calls()
 select * from (with c as materialized (select 1 a) select id, take(), (select a from c) from jobs) q where id = 2
 select count_calls()
 select * from (select id, run_job(id) from (select id from jobs order by id limit 2) first_jobs) q where id = 3
+-- A division stays behind its guard.
+create function is_nonzero(n integer) returns boolean language sql as 'select n <> 0'
+select id from jobs where is_nonzero(kind) and priority / kind > 10 and priority % kind = 0 order by id

@@ -266,3 +266,13 @@ create function get_total() returns integer return get_tax(1)
 create function get_tax(amount bigint) returns integer return 2
 drop function get_tax(integer) cascade
 select get_total()
+-- ON CONFLICT still infers a partial index after a type change.
+create table prices (id integer, valid_to timestamp)
+create unique index on prices (id) where valid_to = 'infinity'
+alter table prices alter valid_to type date
+insert into prices values (1, 'infinity'), (1, 'infinity') on conflict (id) where valid_to = 'infinity' do nothing
+-- TABLE in a body follows its table.
+create function count_prices() returns bigint return (select count(*) as table from (table prices union table prices) p)
+alter table prices rename to rates
+alter table rates add note text
+select count_prices()

@@ -13,7 +13,9 @@ import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Values;
 import java.util.List;
 import java.util.Map;
 
@@ -49,12 +51,19 @@ record LiteralTypeKeeper(DdlContext context, Table oldTable, Column column) {
                     .resolveNames(context.getCatalog(), context.support)
                     .literalTypes();
             TextEditor editor = new TextEditor(expression.text());
+            // A cast in a predicate keeps ON CONFLICT and queries from matching the index.
+            boolean isPredicate = newTable.indexes().stream().anyMatch(index -> expression.equals(index.predicate()));
             List<Token> tokens = editor.getTokens();
             for (int i = 0; i < tokens.size(); i++) {
                 SqlType type = types.get(tokens.get(i).start());
                 if (type != null
                         && type.scalarType().isSameAs(column.type().scalarType())
-                        && !tokens.get(i + 1).is("::")) {
+                        && !tokens.get(i + 1).is("::")
+                        && !(isPredicate
+                                && hasSameValue(
+                                        tokens.get(i).text(),
+                                        type,
+                                        newTable.getColumn(column.id()).type()))) {
                     editor.replaceToken(tokens.get(i), formatCast(tokens.get(i).text(), type));
                 }
             }
@@ -68,6 +77,29 @@ record LiteralTypeKeeper(DdlContext context, Table oldTable, Column column) {
             DefinitionRewriter.requireBindingError(e);
             return expression;
         }
+    }
+
+    /** Returns whether text, a literal of oldType, denotes the same value for a column of columnType. */
+    private boolean hasSameValue(String text, SqlType oldType, SqlType columnType) {
+        SqlType scalarType = columnType.scalarType().withoutModifier();
+        SqlType newType = oldType.isArray() ? scalarType.arrayType() : scalarType;
+        try {
+            Object oldValue = TextFormat.parse(oldType, text, context.execution);
+            Object newValue = TextFormat.parse(newType, text, context.execution);
+            return isEqualAfterCast(oldType, oldValue, newType, newValue)
+                    && isEqualAfterCast(newType, newValue, oldType, oldValue);
+        } catch (SqlException e) {
+            DefinitionRewriter.requireBindingError(e);
+            return false;
+        }
+    }
+
+    private boolean isEqualAfterCast(SqlType source, Object value, SqlType target, Object expected) {
+        return Values.compare(
+                        target,
+                        Casts.resolve(source, target, CastContext.EXPLICIT).apply(value, context.execution),
+                        expected)
+                == 0;
     }
 
     private static String formatCast(String literalValue, SqlType type) {

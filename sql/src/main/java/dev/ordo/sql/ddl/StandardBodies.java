@@ -10,6 +10,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
+import dev.ordo.sql.parser.Token;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,9 +23,22 @@ final class StandardBodies {
     static List<String> listStatements(Routine routine) {
         return routine.hasStandardBody()
                 ? Parser.parseScript(routine.body().substring(Routine.STANDARD_BODY_MARKER.length())).stream()
-                        .map(ParsedStatement::text)
+                        .map(StandardBodies::expandTableCommands)
                         .toList()
                 : List.of();
+    }
+
+    /** Returns the text of statement with SELECT in place of TABLE, which takes neither an alias nor columns. */
+    private static String expandTableCommands(ParsedStatement statement) {
+        TextEditor editor = new TextEditor(statement.text());
+        boolean isLabel = false;
+        for (Token token : editor.getTokens()) {
+            if (token.is("table") && !isLabel && statement.statement() instanceof DmlStatement) {
+                editor.replaceToken(token, "SELECT * FROM");
+            }
+            isLabel = token.is("as") || token.is(".");
+        }
+        return editor.getText();
     }
 
     static Routine replaceStatements(Routine routine, Stream<String> statements) {
@@ -36,7 +50,7 @@ final class StandardBodies {
         return replaceStatements(
                 routine,
                 Parser.parseScript(routine.body()).stream()
-                        .map(statement -> qualifyStatement(statement.text(), routine, context)));
+                        .map(statement -> qualifyStatement(expandTableCommands(statement), routine, context)));
     }
 
     private static String qualifyStatement(String text, Routine routine, DdlContext context) {

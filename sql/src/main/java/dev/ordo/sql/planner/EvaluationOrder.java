@@ -27,10 +27,9 @@ final class EvaluationOrder {
     private static final Set<String> SESSION_STATE_FUNCTIONS =
             Set.of("nextval", "currval", "lastval", "setval", "current_setting", "set_config");
 
-    /** Unlike a cast from text, these do not depend on the format of their input. */
-    private static final Set<String> CHEAP_FUNCTIONS =
-            Set.of("= <> < <= > >= + - * / % || ~~ !~~ ~~* !~~* -> ->> @> <@ && ? lower upper length date_trunc"
-                    .split(" ", -1));
+    /** Unlike a division or a cast from text, these accept every value, apart from an overflow. */
+    private static final Set<String> CHEAP_FUNCTIONS = Set.of(
+            "= <> < <= > >= + - * || ~~ !~~ ~~* !~~* -> ->> @> <@ && ? lower upper length date_trunc".split(" ", -1));
 
     private EvaluationOrder() {}
 
@@ -55,6 +54,12 @@ final class EvaluationOrder {
 
     /** Moves the cheap conjuncts ahead of those with side effects, as PostgreSQL's ordering by cost does. */
     static List<Scalar> orderConjuncts(List<Scalar> conjuncts, Binder binder) {
+        // A shared plan would have a parameter, which may be 0, in place of a constant divisor.
+        binder.dependsOnLiterals |= binder.volatileCount > 0
+                && conjuncts.stream()
+                        .dropWhile(conjunct -> !hasSideEffects(conjunct))
+                        .anyMatch(EvaluationOrder::hasDivision)
+                && !binder.usesOldBehavior("a division after a condition with side effects");
         boolean isMisordered = binder.volatileCount > 0
                 && conjuncts.stream()
                         .dropWhile(conjunct -> !hasSideEffects(conjunct))
@@ -90,6 +95,7 @@ final class EvaluationOrder {
             case Call call ->
                 !(call.getFunction().body() instanceof RoutineBody)
                         && (CHEAP_FUNCTIONS.contains(call.getName())
+                                || isDivisionByConstant(call)
                                 || value.getSlots().isEmpty());
             case Quantified test -> test.isMembershipTest();
             case Scalar.Slot _ -> true;
@@ -99,6 +105,22 @@ final class EvaluationOrder {
         return isNodeCheap
                 && !dependsOnOrder(value)
                 && value.getOperands().stream().allMatch(EvaluationOrder::isCheap);
+    }
+
+    private static boolean isDivision(Scalar value) {
+        return value instanceof Call call
+                && (call.getName().equals("/") || call.getName().equals("%"));
+    }
+
+    private static boolean hasDivision(Scalar value) {
+        return isDivision(value) || value.getOperands().stream().anyMatch(EvaluationOrder::hasDivision);
+    }
+
+    private static boolean isDivisionByConstant(Call call) {
+        return isDivision(call)
+                && call.getOperand(1) instanceof Scalar.Constant divisor
+                && divisor.getValue() instanceof Number number
+                && number.doubleValue() != 0;
     }
 
     private static boolean isParsingCast(Scalar value) {

@@ -146,4 +146,11 @@ class EarlierDefinitionsTest {
         editObject(View.class, view -> view.withQueryText(query));
         assertThat(database.query("SELECT * FROM seats")).containsExactly("6");
     }
+
+    /** An index can contain these values through an immutable function. */
+    @Test
+    void toCharOfAFloatKeepsTheResultsOfEarlierReleases() {
+        assertThat(database.query("SELECT to_char(52.5::real, '90.00000') || to_char(-0.01::float8, '0.9')"))
+                .containsExactly(" 52.50000 0.0");
+    }
 }
