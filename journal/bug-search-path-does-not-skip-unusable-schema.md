@@ -8,8 +8,8 @@ Symptom: a name that exists there too got 42501. PostgreSQL takes the next schem
 
 Cause: the path was expanded without regard to privileges.
 
-Fix: the session's path omits such schemas. A routine's own path does not, since a name of a stored body could then denote another
-object.
+Fix: the path of a session, or [of a routine](bug-search-path-plan-cache-diverges-replay.md), omits such schemas. A view's
+stored path does not.
 
 Cost: such a session's statements are not replayed below cluster version 4.
 

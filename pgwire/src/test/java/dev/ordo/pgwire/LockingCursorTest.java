@@ -44,7 +44,13 @@ class LockingCursorTest extends ServerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"free_seats", "(SELECT * FROM free_seats)"})
+    @ValueSource(
+            strings = {
+                "free_seats",
+                "(SELECT * FROM free_seats)",
+                "(SELECT id FROM seats ORDER BY -id)",
+                "(SELECT id FROM seats ORDER BY -id LIMIT 9)"
+            })
     void rowsOfAViewOrSubqueryAreLocked(String relation) throws IOException {
         client.queryRows("CREATE VIEW free_seats AS SELECT id + 0 AS id FROM seats WHERE sold = 0");
 

@@ -25,6 +25,17 @@ class PreparedPrivilegesTest extends ServerFixture {
         assertThat(client.queryRows("TABLE notes; SELECT current_schema")).containsExactly("hidden");
     }
 
+    /** Plans are cached by role and path, so a routine's own path must resolve as an equal one of the session does. */
+    @Test
+    void pathOfARoutineSkipsTheSameSchemas() throws IOException {
+        otherClient.queryRows("""
+        CREATE VIEW notes AS SELECT 7 AS id; GRANT SELECT ON notes TO reader;
+        CREATE FUNCTION read_note() RETURNS int LANGUAGE plpgsql SET search_path = hidden, public
+        AS 'BEGIN RETURN (SELECT id FROM notes); END'""");
+
+        assertThat(client.queryRows("SELECT read_note()")).containsExactly("7");
+    }
+
     @Test
     void tablePrivilegesAreCheckedAtEachExecution() throws IOException {
         client.queryRows("PREPARE clear AS DELETE FROM seats WHERE id = $1");

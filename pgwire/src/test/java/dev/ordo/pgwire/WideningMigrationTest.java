@@ -2,11 +2,30 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.catalog.Table;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WideningMigrationTest extends ServerFixture {
+    @Test
+    void usingWithoutANewTypeRebuildsTheTable() throws IOException {
+        int storageId = readStorageId();
+        client.queryRows("ALTER TABLE seats ALTER id TYPE int USING id");
+
+        assertThat(readStorageId()).isNotEqualTo(storageId);
+    }
+
+    private int readStorageId() {
+        return server.engine
+                .getEngine()
+                .getCatalog()
+                .getObjects(Table.class)
+                .getFirst()
+                .storageId();
+    }
+
     @ParameterizedTest
     @CsvSource({"sold::bigint, C:COMMIT", "sold, C:COMMIT", "id::bigint, E:40001", "sold::smallint, E:40001"})
     void onlyAPlainCastCommitsBesideAWriter(String conversion, String expectedOutcome) throws IOException {

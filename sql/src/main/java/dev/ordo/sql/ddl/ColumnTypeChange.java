@@ -114,8 +114,10 @@ final class ColumnTypeChange {
         boolean changesLayout = clustered != null
                 && clustered.getColumnIds().contains(column.id())
                 && KeyCodec.isLossless(column.type()) != KeyCodec.isLossless(newType);
+        // USING without a new type is the way to rebuild the indexes.
+        boolean isRepair = column.type().equals(newType);
         return (action.conversion() != null
-                        && !isPlainConversion(action.conversion().expression()))
+                        && (isRepair || !isPlainConversion(action.conversion().expression())))
                 || !isWidening(column.type(), newType)
                 || changesLayout;
     }

@@ -85,18 +85,16 @@ final class DdlServices implements DdlSupport {
 
     @Override
     public ResolvedNames resolveQueryNames(Catalog catalog, Query query, List<String> searchPath) {
-        return execution.runAs(
-                null, searchPath, true, () -> createPlanner(catalog).resolveNames(query));
+        return execution.bindWithStoredPath(
+                searchPath, () -> createPlanner(catalog).resolveNames(query));
     }
 
     @Override
     public ResolvedNames resolveBodyNames(
             Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath) {
         RoutineParameters parameters = new RoutineParameters(catalog, routine);
-        return execution.runAs(
-                null,
+        return execution.bindWithStoredPath(
                 searchPath,
-                true,
                 () -> new StatementPlanner(getEnvironment(catalog), execution, parameters.getTypes(), parameters)
                         .resolveNames(statement));
     }

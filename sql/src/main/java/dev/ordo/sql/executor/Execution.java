@@ -64,6 +64,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
     private @Nullable String roleOverride;
 
     private @Nullable List<String> searchPathOverride;
+    private boolean isPathStored;
     private boolean isWriteAllowed = true;
     private int depth;
     private long memoryBytes;
@@ -169,11 +170,22 @@ public final class Execution implements CatalogContext, ExecutionContext {
                 : path;
     }
 
-    /** Returns whether the session's path has a schema without USAGE. A routine's own path must keep the meaning of its names. */
+    /** Runs binding, which must cache no plan, with all schemas of the storedPath of a definition. */
+    public <T> T bindWithStoredPath(List<String> storedPath, Supplier<T> binding) {
+        boolean wasPathStored = isPathStored;
+        isPathStored = true;
+        try {
+            return runAs(null, storedPath, true, binding);
+        } finally {
+            isPathStored = wasPathStored;
+        }
+    }
+
+    /** Returns whether the path has a schema without USAGE. Like the key of a cached plan, that depends on the role and the path. */
     public boolean skipsSchemas() {
-        return searchPathOverride == null
+        return !isPathStored
                 && catalog.findRole(getRoleName()) != null
-                && !Catalog.expandSearchPath(sessionSearchPath, getRoleName()).stream()
+                && !Catalog.expandSearchPath(getSearchPath(), getRoleName()).stream()
                         .allMatch(getAccessControl()::maySearchSchema);
     }
 

@@ -164,6 +164,10 @@ final class FromBinder {
     BoundFrom bindTable(Table table, FromItem.@Nullable Alias alias) {
         Source.TableRows rows = new Source.TableRows(table, alias == null ? table.name() : alias.name(), binder);
         binder.tableScanCount++;
+        if (binder.lockableRows != null) {
+            binder.lockableRows.keySlots.set(rows.getKeySlot());
+            binder.referencedSlots.set(rows.getKeySlot());
+        }
         String schemaName =
                 alias == null ? binder.catalog.getSchema(table.schemaOid()).name() : null;
         return new BoundFrom(

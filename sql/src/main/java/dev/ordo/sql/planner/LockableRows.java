@@ -1,5 +1,6 @@
 package dev.ordo.sql.planner;
 
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -7,6 +8,9 @@ import java.util.List;
 final class LockableRows {
     private final IdentityHashMap<Source, List<Source.TableRows>> tablesByQuery = new IdentityHashMap<>();
     private final IdentityHashMap<List<NamedValue>, List<Source.TableRows>> tablesByColumns = new IdentityHashMap<>();
+
+    /** The key slots of all tables, which sorts must keep. */
+    final BitSet keySlots = new BitSet();
 
     /** Notes that result has the rows of variables, as far as it keeps their keys. */
     void addQuery(Source result, List<Scope.RangeVariable> variables) {

@@ -111,8 +111,8 @@ final class ResultClauses {
             BitSet keptSlots = Source.unite(
                     Source.collectSlots(Source.concatenate(input.getValues(), distinctKeys)), claimedKeySlots);
             lateSetCalls.forEach(call -> keptSlots.or(Source.collectSlots(call.arguments())));
-            if (fetchCondition != null) {
-                fetchCondition.collectSlots(keptSlots);
+            if (binder.lockableRows != null) {
+                keptSlots.or(binder.lockableRows.keySlots);
             }
             boolean isBounded = !isDistinctLast
                     && lateSetCalls.isEmpty()
