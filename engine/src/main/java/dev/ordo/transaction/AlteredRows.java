@@ -18,13 +18,15 @@ final class AlteredRows {
     private AlteredRows() {}
 
     /** Returns the net writes to the rows of table in the order of the stream, or none if key order will do. */
-    static List<Write> orderWrites(RecordingTransaction transaction, Table table, List<Publication> publications) {
-        UpdateOrder order = new UpdateOrder(table, table);
+    static List<Write> orderWrites(
+            RecordingTransaction transaction, Table oldTable, Table table, List<Publication> publications) {
+        UpdateOrder order = new UpdateOrder(transaction, oldTable, table);
         if (!order.hasUniqueIndexes()) {
             return List.of();
         }
         Map<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
-        ReferencingTables.listWrites(transaction, table).forEach(write -> writesByKey.put(write.key(), write));
+        ReferencingTables.listWrites(transaction, table.storageId())
+                .forEach(write -> writesByKey.put(write.key(), write));
         TableLayout layout = new TableLayout(table);
         List<Write> deletions = new ArrayList<>();
         List<Write> insertions = new ArrayList<>();
@@ -40,8 +42,8 @@ final class AlteredRows {
             } else {
                 order.addUpdate(
                         write,
-                        order.hashUniqueValues(table, layout.decodeRow(write.key(), oldRow.value())),
-                        order.hashUniqueValues(table, layout.decodeRow(write.key(), value)));
+                        order.hashUniqueValues(table, write.key(), layout.decodeRow(write.key(), oldRow.value()), true),
+                        order.hashUniqueValues(table, write.key(), layout.decodeRow(write.key(), value), false));
             }
         }
         List<Write> updates = order.removeAcyclicUpdates();

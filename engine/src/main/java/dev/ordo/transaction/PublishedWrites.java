@@ -67,7 +67,7 @@ final class PublishedWrites {
                         transaction.orderedStorageIds.add(table.storageId());
                     } else {
                         transaction.orderedWrites.addAll(AlteredRows.orderWrites(
-                                transaction, table, Publication.listByTable(newCatalog, table.oid())));
+                                transaction, oldTable, table, Publication.listByTable(newCatalog, table.oid())));
                     }
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);
@@ -88,7 +88,7 @@ final class PublishedWrites {
     }
 
     private void resendRows(Table table) {
-        if (ReferencingTables.listWrites(transaction, table).isEmpty()) {
+        if (ReferencingTables.listWrites(transaction, table.storageId()).isEmpty()) {
             transaction.delete(Marker.COPIED_WITH_OTHER_KEYS.createKey(table.oid()));
         } else {
             checkTruncationPublished(table);

@@ -79,7 +79,7 @@ final class ReferencingTables {
         // Without a key, only the original order tells which of two equal rows a deletion means.
         List<Write> writes =
                 transaction.orderedStorageIds.contains(table.storageId()) || table.findIdentityIndex() != null
-                        ? listWrites(transaction, table)
+                        ? listWrites(transaction, table.storageId())
                         : List.of();
         Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         try (KeyValueCursor rows = PublishedWrites.scanRows(
@@ -98,9 +98,9 @@ final class ReferencingTables {
         return keys.isEmpty();
     }
 
-    static List<Write> listWrites(RecordingTransaction transaction, Table table) {
+    static List<Write> listWrites(RecordingTransaction transaction, int storageId) {
         return transaction.getWrites(0, transaction.getWriteCount()).stream()
-                .filter(write -> TableWatches.getStorageId(write.key()) == table.storageId())
+                .filter(write -> TableWatches.getStorageId(write.key()) == storageId)
                 .toList();
     }
 

@@ -54,7 +54,7 @@ final class RewriteDifference {
         this.oldTable = oldTable;
         this.table = table;
         this.publications = publications;
-        this.order = new UpdateOrder(oldTable, table);
+        this.order = new UpdateOrder(transaction, oldTable, table);
     }
 
     /**
@@ -175,15 +175,15 @@ final class RewriteDifference {
 
     private void readRows(KeyValueTransaction state, Table version, Consumer<Row> consumer) {
         TableLayout layout = new TableLayout(version);
+        boolean isOld = version.storageId() != table.storageId();
         List<Integer> primaryKeyIds = getPrimaryKeyIds(version);
         try (KeyValueCursor rows = PublishedWrites.scanRows(state, version)) {
             while (rows.next()) {
                 @Nullable Object[] values = layout.decodeRow(rows.getKey(), rows.getValue());
                 consumer.accept(new Row(
-                        new Write(
-                                rows.getKey(), version.storageId() == table.storageId() ? rows.getValue() : null, null),
+                        new Write(rows.getKey(), isOld ? null : rows.getValue(), null),
                         UpdateOrder.hashValues(version, primaryKeyIds, values),
-                        order.hashUniqueValues(version, values)));
+                        order.hashUniqueValues(version, rows.getKey(), values, isOld)));
             }
         }
     }

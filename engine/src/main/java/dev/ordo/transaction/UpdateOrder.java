@@ -12,17 +12,20 @@ import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.ReadMode;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,18 +43,36 @@ final class UpdateOrder {
     }
 
     private final List<List<Integer>> uniqueColumnIds;
+    private final List<UniqueEntries> oldEntries = new ArrayList<>();
+    private final List<UniqueEntries> newEntries = new ArrayList<>();
     private final Set<Update> updates = new LinkedHashSet<>();
 
     /** oldTable is table as the transaction found it. */
-    UpdateOrder(Table oldTable, Table table) {
-        Set<Integer> oldColumnIds = oldTable.columns().stream().map(Column::id).collect(Collectors.toSet());
-        this.uniqueColumnIds = table.indexes().stream()
+    UpdateOrder(RecordingTransaction transaction, Table oldTable, Table table) {
+        // Without a rewrite, the old rows are read with the new definition.
+        Set<Integer> oldColumnIds = (oldTable.storageId() == table.storageId() ? table : oldTable)
+                .columns().stream().map(Column::id).collect(Collectors.toSet());
+        List<Index> indexes = table.indexes().stream()
                 .filter(index -> index.isUnique() && !table.isClustered(index) && !index.isDeferrable())
+                .toList();
+        this.uniqueColumnIds = indexes.stream()
                 .map(index -> index.keys().stream()
                         .flatMap(key -> listInputColumnIds(table, key))
                         .toList())
                 .filter(oldColumnIds::containsAll)
                 .toList();
+        KeyValueTransaction committedState = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+        for (Index index : indexes) {
+            if (!index.getExpressions().isEmpty() && oldTable.findMember(index.oid()) instanceof Index oldIndex) {
+                List<byte[]> entryKeys = oldIndex.storageId() != index.storageId()
+                        ? null
+                        : ReferencingTables.listWrites(transaction, index.storageId()).stream()
+                                .map(Write::key)
+                                .toList();
+                oldEntries.add(new UniqueEntries(committedState, oldTable, oldIndex, entryKeys));
+                newEntries.add(new UniqueEntries(transaction, table, index, entryKeys));
+            }
+        }
     }
 
     private static Stream<Integer> listInputColumnIds(Table table, Index.Key key) {
@@ -67,11 +88,12 @@ final class UpdateOrder {
         return !uniqueColumnIds.isEmpty();
     }
 
-    /** Returns, for each secondary unique index, {@link #hashValues} of a row of either version of the table. */
-    long[] hashUniqueValues(Table version, @Nullable Object[] row) {
-        long[] hashes = new long[uniqueColumnIds.size()];
-        Arrays.setAll(hashes, index -> hashValues(version, uniqueColumnIds.get(index), row));
-        return hashes;
+    /** Returns the hashes of what the old or new row at key holds in the secondary unique indexes, with 0 for nothing. */
+    long[] hashUniqueValues(Table version, byte[] key, @Nullable Object[] row, boolean isOld) {
+        return LongStream.concat(
+                        uniqueColumnIds.stream().mapToLong(columnIds -> hashValues(version, columnIds, row)),
+                        (isOld ? oldEntries : newEntries).stream().mapToLong(entries -> entries.getHash(key)))
+                .toArray();
     }
 
     void addUpdate(Write write, long[] oldHashes, long[] newHashes) {

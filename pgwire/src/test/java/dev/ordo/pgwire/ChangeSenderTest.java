@@ -261,6 +261,20 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("D 3", "D 4", "D 5", "U 2 2", "U 1 1", "I 0 0", "I 4 8", "I 5 7");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"(coach) WHERE sold <> 0", "(abs(sold))"})
+    void netChangesSatisfyAPartialOrExpressionIndex(String definition) throws IOException {
+        runTransactions(
+                "ALTER TABLE seats ADD coach int DEFAULT 9; CREATE UNIQUE INDEX ON seats " + definition,
+                "INSERT INTO seats VALUES (2, 5)",
+                """
+                ALTER TABLE seats ALTER sold DROP NOT NULL;
+                UPDATE seats SET sold = NULL WHERE id = 2; UPDATE seats SET sold = -5 WHERE id = 1""");
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("U 2 9", "U 1 -5 9");
+    }
+
     private void createReferencingRow() throws IOException {
         runTransactions(
                 "CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats)", "INSERT INTO bookings VALUES (1)");
