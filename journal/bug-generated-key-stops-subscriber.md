@@ -4,15 +4,16 @@ Status: open
 
 Found by: the independent test of the change stream at 13a8d40.
 
-Symptom: a subscriber with the same table definition refuses the first insertion.
+Symptom: a subscriber with the same table definition refuses the table: "missing replicated column".
 
-Cause: generated columns of the primary key are sent, so that an update or a deletion names its row. PostgreSQL 15 refuses a value for a
-generated column, and also an update without its whole key, so no stream can serve that definition.
+Cause: generated columns of the primary key are sent, so that an update or a deletion names its row. PostgreSQL 15 refuses a relation that
+names a generated column. Without that column it accepts insertions, but refuses each update and deletion, also under `REPLICA IDENTITY
+FULL`. It stops in the same way behind a PostgreSQL publisher, so no stream can serve that definition.
 
-Fix: none. The subscriber declares a plain column.
+Fix: none is possible. The subscriber declares a plain column, which [its initial copy](bug-initial-copy-omits-generated-key.md) fills too.
 
-Rejected: omitting the column if the rest of the key determines it. That subscriber then stopped at its first UPDATE instead, and those with
-a plain column stopped too.
+Failed attempt: [omitting the column](bug-omitted-generated-key-stops-subscriber.md). Omitting it only after a subscriber has failed was
+rejected: the protocol does not tell why one disconnects, and one with a plain, nullable column would silently store NULL.
 
 Test: `ChangeSenderTest.sendsAGeneratedColumnOfThePrimaryKey`, and `omitsAGeneratedKeyColumnThatOtherColumnsDetermine`, which is expected to
 fail.
