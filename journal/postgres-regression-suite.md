@@ -16,9 +16,9 @@ sanity were left out. The run before 0.2.0 selected other files, and had 71 othe
 | Outcome of 35,593 statements | At 784a217 | After the fixes |
 | --- | ---: | ---: |
 | The same result | 16,455 | 16,457 |
-| The same SQLSTATE, often for a table that neither server created | 8,109 | 8,117 |
-| 0A000 | 9,520 | 9,526 |
-| Both fail, with different SQLSTATEs | 269 | 269 |
+| The same SQLSTATE, often for a table that neither server created | 8,109 | 8,120 |
+| 0A000 | 9,520 | 9,528 |
+| Both fail, with different SQLSTATEs | 269 | 264 |
 | Only Ordo fails, and not with 0A000 | 244 | 243 |
 | Only PostgreSQL fails | 124 | 116 |
 | `EXPLAIN` (577), or other rows from the system catalogs (216) | 793 | 793 |
@@ -35,7 +35,7 @@ visible `tableoid`.
 | Functions that return `EXPLAIN` output | 12 |
 | Ties that the query leaves unordered | 12 |
 | A table's file number (5), the database's name, the temporary schema, a sequence's reserved block | 8 |
-| `to_char` of a float beyond 15 digits. The run had a fix that was [undone](bug-upgrade-outdates-to-char-index.md) afterwards | 2 |
+| `to_char` of a float beyond 15 digits. A fix was [undone](bug-upgrade-outdates-to-char-index.md) | 2 |
 | The tag of `CREATE TABLE AS EXECUTE ... WITH NO DATA`, which in PostgreSQL differs from that without `EXECUTE` | 2 |
 
 | The 116 that only Ordo accepts | Count |
