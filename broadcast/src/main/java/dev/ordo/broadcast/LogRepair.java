@@ -60,6 +60,9 @@ final class LogRepair {
     private long windowBytes;
 
     private boolean hasTimedOut;
+
+    /** The sources that fell silent during a repair. Its own responses may have filled their links. */
+    private long silencedSourceSet;
     /** Whether the unstable entries did not match the last source's log, and have to be fetched again. */
     private boolean isTailUnmatched;
     /** When this site last needed no source, or had one. */
@@ -101,6 +104,7 @@ final class LogRepair {
                 return;
             }
             hasTimedOut = canServe(currentSource) && !site.isRecent(Math.max(progressNanos, responseNanos));
+            silencedSourceSet |= canServe(currentSource) ? SiteSet.EMPTY : SiteSet.of(currentSource.id);
             avoid(currentSource);
         }
         LogPosition lastPosition = log.getLastPosition();
@@ -142,6 +146,9 @@ final class LogRepair {
         boolean isTimely =
                 site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 2;
         windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
+        if (isTimely && windowBytes >= site.settings.getMaxBatchBytes()) {
+            silencedSourceSet &= ~SiteSet.of(peer.id);
+        }
         requestRanges(
                 peer,
                 entries.getLast().seqno() + 1,
@@ -276,7 +283,9 @@ final class LogRepair {
         }
         if (bestPeer != null) {
             source = bestPeer;
-            windowBytes = isCongested || hasTimedOut ? MIN_WINDOW_BYTES : Integer.MAX_VALUE;
+            windowBytes = isCongested || hasTimedOut || SiteSet.contains(silencedSourceSet, bestPeer.id)
+                    ? MIN_WINDOW_BYTES
+                    : Integer.MAX_VALUE;
             hasTimedOut = false;
             nextSeqno = getFirstNeededSeqno(bestPeer);
             goalSeqno = bestPeer.lastPosition.seqno();

@@ -88,6 +88,21 @@ class AbsentVoterScenarioTest {
     }
 
     @Test
+    void copiesLogWhoseResponsesSilenceItsOnlySource() {
+        Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), 10 * MILLISECOND, 4000).startSites();
+        scenario.cluster.kill(3);
+        scenario.loop.runFor(8 * SECOND);
+        scenario.application.stopLoad();
+        scenario.cluster.kill(2);
+        scenario.network.capUplink(1, 500_000);
+
+        scenario.cluster.start(3);
+        scenario.loop.runFor(30 * SECOND);
+
+        scenario.awaitActive(1, 3);
+    }
+
+    @Test
     void reportsLostEntriesAlthoughLogsAreTrimmed() {
         Scenario scenario = Scenario.start(1, ClusterOptions.createDefault(3).withRetainedEntryCount(1000));
         scenario.network.isolate(3);
