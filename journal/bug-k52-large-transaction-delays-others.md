@@ -12,6 +12,8 @@ overload](bug-restore-overloads-idle-site.md).
 Fix: `StagedCapture` prepares the stream's records as the chunks arrive. If the catalog or one of those rows changes meanwhile, the commit
 applies single writes instead. Both ways store the same bytes.
 
-Cost: staged transactions can take a quarter of the heap instead of an eighth.
+The delay then moved to the chunks, of which 2 MB took the apply thread a second. So an origin also has at most about 16,000 writes pending.
+
+Cost: staged transactions can take a quarter of the heap instead of an eighth. A million writes take about 60 commit latencies to send.
 
 Test: `LargeCommitTest.capturedLargeTransactionLeavesLittleWorkToItsCommit` and `stagedCaptureStoresTheSameStreamAsSingleWrites`.

@@ -46,6 +46,12 @@ public record Step(@Nullable Invocation invocation, List<Read> reads, List<Write
         return out.toByteArray();
     }
 
+    /** Returns the number of writes in chunk, the encoding of a step with either reads or writes and no invocation. */
+    public static int countChunkWrites(byte[] chunk) {
+        ByteReader in = new ByteReader(chunk);
+        return in.readBoolean() || in.readVarInt() > 0 ? 0 : in.readVarInt();
+    }
+
     static Step decode(ByteReader in) {
         Invocation invocation = in.readBoolean() ? Invocation.decode(in) : null;
         Read[] reads = new Read[in.readVarInt()];

@@ -5,6 +5,7 @@ import dev.ordo.coordinator.commit.SendQueue;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.commit.TrafficClass;
 import dev.ordo.statemachine.Message;
+import dev.ordo.statemachine.Step;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,6 +28,9 @@ final class ChunkSender {
     /** Longer than a commit's timeout, because applying another large transaction can take seconds. */
     private static final long CHUNK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Other commits wait while the apply thread stages these, and 2 MB of small rows would take it a second. */
+    static final int MAX_PENDING_WRITE_COUNT = 16_000;
+
     private static final byte[] SENT_CHUNK = {};
 
     private final SiteServices site;
@@ -34,6 +38,7 @@ final class ChunkSender {
     private final List<byte[]> chunks;
     private final Consumer<Boolean> listener;
     private int sentCount;
+    private int pendingWriteCount;
     private boolean hasFailed;
     private long lastSendNanos;
 
@@ -59,16 +64,20 @@ final class ChunkSender {
         SendQueue queue = site.submitter.getQueue(TrafficClass.BULK);
         if (queue.getPendingBytes() >= MAX_PENDING_BYTES
                 || queue.getQueuedBytes() > Math.max(MAX_QUEUED_BYTES, queue.getPendingBytes() / 2)
+                || pendingWriteCount >= MAX_PENDING_WRITE_COUNT
                 || site.store.getWritePressure() >= MAX_WRITE_PRESSURE
                 || !site.lease.isCurrent()) {
             site.scheduler.schedule(this::sendNextChunk, RETRY_NANOS);
             return;
         }
         lastSendNanos = nowNanos;
+        int writeCount = Step.countChunkWrites(chunks.get(sentCount));
+        pendingWriteCount += writeCount;
         Message chunk = new Message.Chunk(groupId, sentCount, chunks.set(sentCount, SENT_CHUNK));
-        Futures.whenDone(
-                site.submitter.submit(chunk, CHUNK_TIMEOUT_NANOS, null),
-                delivery -> hasFailed |= !(delivery instanceof Submitter.Applied));
+        Futures.whenDone(site.submitter.submit(chunk, CHUNK_TIMEOUT_NANOS, null), delivery -> {
+            pendingWriteCount -= writeCount;
+            hasFailed |= !(delivery instanceof Submitter.Applied);
+        });
         if (++sentCount == chunks.size()) {
             listener.accept(true);
         } else {

@@ -22,6 +22,7 @@ import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,24 @@ class LargeCommitTest {
         int writeCount = countCommitWrites(commitSeqno - 1, commitSeqno);
         ExpectedFailure.assertStillFails(
                 "to be less than", () -> assertThat(writeCount).isLessThan(1000));
+    }
+
+    @Test
+    void originSendsFewWritesAheadOfItsApplyThread() {
+        client.run("CREATE TABLE notes (id int)");
+        client.execute("INSERT INTO notes SELECT generate_series(1, 100000)");
+        CompletableFuture<Long> commit = client.startCommit();
+        cluster.runUntil(() -> {
+            int pendingWriteCount = cluster.listEntries().stream()
+                    .filter(entry -> entry.seqno() > cluster.getSite(1).store.getPublishedSeqno())
+                    .flatMap(entry -> new DecodedEntry(entry).getMessages().stream())
+                    .mapToInt(
+                            message -> message instanceof Message.Chunk chunk ? Step.countChunkWrites(chunk.step()) : 0)
+                    .sum();
+            assertThat(pendingWriteCount).isLessThan(2 * ChunkSender.MAX_PENDING_WRITE_COUNT);
+            return commit.isDone();
+        });
+        assertThat(client.run("SELECT count(*) FROM notes")).containsExactly("100000");
     }
 
     /** Blind writes are the ones that commit although another transaction has written their rows meanwhile. */
