@@ -10,8 +10,7 @@ DROP or ALTER of a cyclic sequence. `currval` showed the value of a sequence who
 Cause: blocks were chosen by the snapshot, a site's block can be behind another's, private positions were forgotten, and oids are
 reused.
 
-Fix: `nextval` draws from the latest version of its sequence. A statement that calls `setval` after a draw from an overtaken block
-restarts with a new block. A dropped sequence keeps its position, and an undone creation clears `currval`.
+Fix: `nextval` draws from the latest version of its sequence. Range reservations have [their own fix](bug-range-reservation-repeats-values.md). A dropped sequence keeps its position, and an undone creation clears `currval`.
 
 Cost: one read of the catalog's version for most draws. If `nextval` and `setval` are separate statements, nothing tells a
 reservation from a reset; the docs say so.

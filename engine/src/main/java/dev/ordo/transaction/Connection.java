@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Connection implements AutoCloseable {
     final SiteServices site;
     final ClientContext client;
+    final RangeReservations rangeReservations;
 
     /** The values of {@code currval}, by sequence OID. */
     final Map<Integer, Long> currentSequenceValues = new HashMap<>();
@@ -32,6 +33,7 @@ public final class Connection implements AutoCloseable {
     Connection(SiteServices site, ClientContext client) {
         this.site = site;
         this.client = client;
+        this.rangeReservations = new RangeReservations(site);
     }
 
     /** Begins a transaction. It takes its snapshot at its first statement. End it with a commit or a rollback. */

@@ -368,7 +368,7 @@ public final class Engine implements AutoCloseable {
         } else if (message instanceof Message.SkipSequenceValues skip) {
             site.sequences.dropSkippedValues(skip);
         } else if (message instanceof Message.RecallSequenceValues recall) {
-            site.sequences.returnValues(recall.sequenceOid());
+            var _ = site.sequences.returnValues(recall.sequenceOid());
         } else if (message instanceof Message.Attach attach) {
             site.attachments.handleAttach(attach.clientIdentity(), originSiteId, entry.getSeqno());
         } else if (message instanceof Message.Detach detach && ((Outcome.Answer) outcome).value()) {

@@ -1,6 +1,5 @@
 package dev.ordo.transaction;
 
-import com.google.common.collect.Sets;
 import dev.ordo.coordinator.admission.CpuPacer;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.EscrowWrites;
@@ -48,7 +47,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the nondeterministic inputs of a transaction's first execution, and captures them for replay. */
@@ -90,9 +88,6 @@ final class OriginContext implements ExecutionContext {
 
     /** By tag: sequence values drawn by an attempt that would have blocked, which its repetition uses first. */
     private @Nullable Map<Long, ArrayDeque<Long>> unusedSequenceValues;
-
-    /** The sequences for which a statement has restarted, to draw from a new block. */
-    private Set<Integer> redrawnSequenceOids = Set.of();
 
     private @Nullable Catalog latestCatalog;
     private long latestCatalogSeqno;
@@ -158,6 +153,7 @@ final class OriginContext implements ExecutionContext {
 
     void beginStatement(KeyValueTransaction statementTransaction, ReadMode mode) {
         transaction = statementTransaction;
+        connection.rangeReservations.beginStatement();
         isNonBlocking = mode == ReadMode.NON_BLOCKING;
         replayObstacle = null;
         deniedConstruct = null;
@@ -486,26 +482,39 @@ final class OriginContext implements ExecutionContext {
         Sequence committed = recording.hasStructuralWrites() ? findInSnapshot(sequence, recording) : sequence;
         if (committed == null || committed.generation() != sequence.generation()) {
             requireWorker(); // An attempt that is undone would leave a gap.
-            value = recording.privateSequences.nextValue(sequence, committed);
+            Long own = committed == null || !recording.privateSequences.continuesCounter(sequence, committed)
+                    ? null
+                    : connection.rangeReservations.takeOwnValues(committed, 1);
+            value = own != null ? own : recording.privateSequences.nextValue(sequence, committed);
             if (committed == null) {
                 trackCreation(sequence, recording);
             }
         } else {
             long tag = CapturedValues.getSequenceTag(sequence);
-            ArrayDeque<Long> unused = unusedSequenceValues == null ? null : unusedSequenceValues.get(tag);
             value = capture(
-                    tag,
-                    unused != null && !unused.isEmpty() && !redrawnSequenceOids.contains(sequence.oid())
-                            ? unused.removeFirst()
-                            : connection.site.sequences.nextValue(
-                                    findLatestVersion(sequence, recording), recording.getReadMode()));
+                    tag, drawReservedValue(tag, findLatestVersion(sequence, recording), recording.getReadMode()));
         }
+        connection.rangeReservations.recordDraw(sequence.oid(), value);
         if (recording.isReplayable()) {
             recording.sequenceDraws.recordDraw(recording.getStepCount(), sequence.oid(), value, connection);
         }
         connection.currentSequenceValues.put(sequence.oid(), value);
         connection.lastSequenceOid = sequence.oid();
         return value;
+    }
+
+    private long drawReservedValue(long tag, Sequence latest, ReadMode mode) {
+        Long own = connection.rangeReservations.takeOwnValues(latest, 1);
+        if (own != null) {
+            if (unusedSequenceValues != null) {
+                unusedSequenceValues.remove(tag);
+            }
+            return own;
+        }
+        ArrayDeque<Long> unused = unusedSequenceValues == null ? null : unusedSequenceValues.get(tag);
+        return unused != null && !unused.isEmpty()
+                ? unused.removeFirst()
+                : connection.site.sequences.nextValue(latest, mode);
     }
 
     /** The blocks of an earlier version may hold values that a later setval has made available again. */
@@ -569,35 +578,35 @@ final class OriginContext implements ExecutionContext {
     public void reportSetval(Sequence sequence) {
         if (transaction instanceof RecordingTransaction recording) {
             recording.privateSequences.recordSetval(sequence);
-            Sequence committed = findInSnapshot(sequence, recording);
-            if (committed == null) {
+            if (findInSnapshot(sequence, recording) == null) {
                 trackCreation(sequence, recording);
-            } else {
-                checkDrawIsLatest(committed);
             }
         }
     }
 
-    /** Restarts a statement such as {@code setval(s, nextval(s) + 9)} if another site has reserved values after those that it drew. */
-    private void checkDrawIsLatest(Sequence sequence) {
-        long tag = CapturedValues.getSequenceTag(sequence);
-        Long drawn = connection.currentSequenceValues.get(sequence.oid());
-        if (drawn == null
-                || redrawnSequenceOids.contains(sequence.oid())
-                || IntStream.range(0, capturedLength / 2).noneMatch(index -> capturedValues[2 * index] == tag)) {
-            return;
+    @Override
+    public boolean tryClaimSequenceValues(Sequence sequence, SequenceStore.Counter counter) {
+        Integer valueCount = connection.rangeReservations.countValues(sequence, counter);
+        if (valueCount == null || !(transaction instanceof RecordingTransaction recording)) {
+            return false;
         }
         requireWorker();
-        if (effects.canRestartSilently()
-                && connection.site.sequences.dropOvertakenBlocks(
-                        sequence,
-                        drawn,
-                        SequenceRecall.readLatestCounter(connection.site, sequence)
-                                .lastValue())) {
-            redrawnSequenceOids =
-                    Sets.union(redrawnSequenceOids, Set.of(sequence.oid())).immutableCopy();
-            throw StatementAbort.forOutdatedSnapshot();
+        Sequence committed = findInSnapshot(sequence, recording);
+        if (committed == null
+                || !recording.privateSequences.continuesCounter(sequence, committed)
+                || recording.privateSequences.usesCounter(sequence.oid())) {
+            return false;
         }
+        if (connection.rangeReservations.tryClaimValues(committed, valueCount)) {
+            return true;
+        }
+        throw new StatementAbort(
+                new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "could not serialize access: another session drew from sequence \"%s\" between nextval and setval"
+                                        .formatted(sequence.name()))
+                        .withHint("Retry the transaction."),
+                effects.canRestartSilently());
     }
 
     @Override

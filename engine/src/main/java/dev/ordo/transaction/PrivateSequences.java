@@ -93,6 +93,19 @@ final class PrivateSequences {
         return List.copyOf(creationUndosByOid.values());
     }
 
+    /** Returns whether the transaction has written the counter of the sequence with oid, or will have it certified. */
+    boolean usesCounter(int oid) {
+        byte[] counterKey = CatalogKeys.encodeCounterKey(oid);
+        return transaction.isWritten(counterKey)
+                || transaction.getReads().stream().anyMatch(read -> Arrays.equals(read.key(), counterKey));
+    }
+
+    /** Returns whether sequence is committed, apart from calls of setval that have left its counter alone. */
+    boolean continuesCounter(Sequence sequence, Sequence committed) {
+        return (sequence.generation() == committed.generation() || differsOnlyBySetval(committed, sequence))
+                && !transaction.isWritten(CatalogKeys.encodeCounterKey(sequence.oid()));
+    }
+
     void recordSetval(Sequence sequence) {
         setvalGenerationsByOid
                 .computeIfAbsent(sequence.oid(), _ -> TreeRangeSet.create())

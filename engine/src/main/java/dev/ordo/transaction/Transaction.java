@@ -296,6 +296,7 @@ public final class Transaction {
         try {
             QueryResult result = runOnCurrentCandidates(planned, parameters, current);
             context.effects.checkNoticesRepeated();
+            connection.rangeReservations.endStatement(current);
             return result;
         } catch (WouldBlockException e) {
             context.lockVisibility.namedObjects.removeLastStatement();

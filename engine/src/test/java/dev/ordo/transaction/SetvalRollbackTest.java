@@ -38,13 +38,15 @@ class SetvalRollbackTest {
     }
 
     @Test
-    void rangeReservationFollowsTheValuesOfOtherSites() throws Exception {
+    void rangeReservationKeepsTheValuesOfOtherSites() throws Exception {
         client.run("CREATE SEQUENCE tickets");
         assertThat(client.run(NEXTVAL_QUERY)).containsExactly("1");
         assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("33");
 
         assertThat(client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 9)"))
-                .containsExactly("74");
+                .containsExactly("11");
+        client.commit();
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("65");
     }
 
     @Test

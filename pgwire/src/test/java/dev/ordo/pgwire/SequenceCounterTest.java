@@ -1,11 +1,13 @@
 package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The counter of a sequence after a rollback of setval, and under a limit that is below its reserved values. */
@@ -79,8 +81,45 @@ class SequenceCounterTest extends ServerFixture {
 
     @Test
     void rangeReservationAtTheOnlySiteLeavesNoGap() throws IOException {
-        assertThat(client.queryRows("SELECT setval('tickets', nextval('tickets') + 9)"))
-                .containsExactly("11");
+        assertThat(client.queryRows("SELECT setval('tickets', nextval('tickets') + 9); " + NEXT))
+                .containsExactly("11", "12");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"+ 9 | 12", "+ 99 | 102", "+ 0 | 3", "- 1 | 2", "+ 9, false | 11"})
+    void rangeReservationExcludesDrawsBeforeItsCommit(String arguments, long nextValue) throws IOException {
+        client.queryRows("BEGIN; SELECT setval('tickets', nextval('tickets') " + arguments + ")");
+        assertThat(otherClient.queryRows(NEXT)).containsExactly(Long.toString(nextValue));
+
+        assertThat(Long.parseLong(client.queryRows("COMMIT; " + NEXT).getFirst()))
+                .isGreaterThan(nextValue);
+    }
+
+    @Test
+    void transactionSeesTheEndOfItsRanges() throws IOException {
+        assertThat(client.queryRows(
+                        "BEGIN; SELECT setval('tickets', nextval('tickets') + 19) FROM generate_series(1, 3); SELECT last_value FROM tickets; COMMIT; "
+                                + NEXT))
+                .containsExactly("21", "41", "61", "61", "62");
+    }
+
+    @Test
+    void overtakenRangeIsReservedAgain() throws IOException {
+        otherClient.queryRows("SELECT pg_advisory_lock(1)");
+        client.add('Q', "SELECT setval('tickets', nextval('tickets') + 9 + length(pg_advisory_xact_lock(1)::text))")
+                .send();
+        await().until(() -> !otherClient
+                .queryRows("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+                .isEmpty());
+        assertThat(otherClient.queryRows(NEXT + "; SELECT pg_advisory_unlock(1)"))
+                .containsExactly("3", "t");
+
+        assertThat(client.readUntilReady()).contains("C:SELECT 1");
+        long rangeStart =
+                Long.parseLong(client.queryRows("SELECT currval('tickets') - 9").getFirst());
+        assertThat(rangeStart).isGreaterThan(3);
     }
 
     @Test

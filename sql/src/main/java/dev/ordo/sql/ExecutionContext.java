@@ -147,6 +147,11 @@ public interface ExecutionContext extends FunctionContext {
     /** Reports that setval has created this generation of sequence. */
     default void reportSetval(Sequence sequence) {}
 
+    /** Takes the values through counter at once if it continues a draw of this statement. If so, setval must not write counter. */
+    default boolean tryClaimSequenceValues(Sequence sequence, SequenceStore.Counter counter) {
+        return false;
+    }
+
     /**
      * Tries to bring the counter of previous within the limit of altered, by taking back the values that sites have reserved
      * and not used. Returns the latest counter, or null if the transaction's own stands.

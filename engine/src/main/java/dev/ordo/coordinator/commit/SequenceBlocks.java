@@ -94,27 +94,29 @@ public final class SequenceBlocks {
         }
     }
 
-    /** Drops this site's values of sequence unless they are all that was reserved after drawnValue. Returns whether it has. */
-    public boolean dropOvertakenBlocks(Sequence sequence, long drawnValue, long lastReservedValue) {
+    /** Takes the valueCount values after drawnValue, or gives that one back if valueCount is -1. Returns false if others have one. It blocks. */
+    public boolean tryClaimValues(Sequence sequence, long drawnValue, int valueCount) {
         Supply supply = suppliesByOid.get(sequence.oid());
-        if (supply == null) {
-            return false;
-        }
-        synchronized (supply) {
-            boolean isOvertaken = drawnValue + supply.remainingCount * sequence.increment() != lastReservedValue;
-            if (isOvertaken) {
-                suppliesByOid.remove(sequence.oid(), supply);
-            }
-            return isOvertaken;
-        }
+        int takenCount = supply == null || supply.sequence.generation() != sequence.generation()
+                ? 0
+                : supply.takeSuccessors(drawnValue, valueCount);
+        return takenCount >= valueCount
+                || reserveValues(sequence, valueCount - takenCount)
+                        .equals(new Outcome.Block(
+                                drawnValue + (takenCount + 1L) * sequence.increment(), valueCount - takenCount));
     }
 
-    /** Gives up this site's unused values of the sequence with sequenceOid. */
-    public void returnValues(int sequenceOid) {
+    /** Reserves up to valueCount values for the caller alone. It blocks. */
+    public Outcome.Block reserveValues(Sequence sequence, int valueCount) {
+        return (Outcome.Block) Futures.getOutcome(submitter
+                .submit(new Message.ReserveSequence(sequence.oid(), sequence.generation(), valueCount))
+                .join());
+    }
+
+    /** Gives up this site's unused values of the sequence with sequenceOid. The future never fails. */
+    public CompletableFuture<?> returnValues(int sequenceOid) {
         Supply supply = suppliesByOid.get(sequenceOid);
-        if (supply != null) {
-            supply.returnValues();
-        }
+        return supply == null ? Futures.DONE : supply.returnValues();
     }
 
     /** Returns the size of the largest block that suits the range of sequence. */
@@ -166,16 +168,47 @@ public final class SequenceBlocks {
             }
         }
 
-        synchronized void returnValues() {
+        /** Returns how many of the valueCount values after drawnValue it has taken. See {@link #tryClaimValues}. */
+        int takeSuccessors(long drawnValue, int valueCount) {
+            getReservation().join();
+            synchronized (this) {
+                if (valueCount < 0 && usedCountOfFirstBlock > 0 && isNextValue(drawnValue + sequence.increment())) {
+                    usedCountOfFirstBlock--;
+                    remainingCount++;
+                } else if (valueCount < 0 && usedCountOfFirstBlock == 0) {
+                    blocks.addFirst(new Outcome.Block(drawnValue, 1));
+                    remainingCount++;
+                }
+                int takenCount = 0;
+                for (;
+                        takenCount < valueCount && isNextValue(drawnValue + (takenCount + 1L) * sequence.increment());
+                        takenCount++) {
+                    removeValue();
+                }
+                return takenCount;
+            }
+        }
+
+        private synchronized CompletableFuture<?> getReservation() {
+            return reservation != null ? reservation : Futures.DONE;
+        }
+
+        private boolean isNextValue(long value) {
+            return remainingCount > 0 && getValue(blocks.element(), usedCountOfFirstBlock) == value;
+        }
+
+        synchronized CompletableFuture<?> returnValues() {
+            CompletableFuture<?> lastReturn = Futures.DONE;
             while (!blocks.isEmpty()) {
                 Outcome.Block block = blocks.removeLast();
-                submitter.send(new Message.ReturnSequenceValues(
+                lastReturn = submitter.submit(new Message.ReturnSequenceValues(
                         sequence.oid(), sequence.generation(),
                         getValue(block, blocks.isEmpty() ? usedCountOfFirstBlock : 0),
                                 getValue(block, block.valueCount() - 1)));
             }
             usedCountOfFirstBlock = 0;
             remainingCount = 0;
+            return lastReturn;
         }
 
         private long getValue(Outcome.Block block, long index) {

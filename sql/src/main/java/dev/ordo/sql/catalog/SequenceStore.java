@@ -86,6 +86,11 @@ public final class SequenceStore {
                             + sequence.minValue() + ".." + sequence.maxValue() + ")");
         }
         writeCounter(transaction, sequence, new Counter(value, isCalled));
+        startGeneration(transaction, catalog, sequence);
+    }
+
+    /** Makes every site discard the values of sequence that it has reserved. */
+    public static void startGeneration(KeyValueTransaction transaction, Catalog catalog, Sequence sequence) {
         new CatalogEditor(transaction, catalog).put(sequence.withNextGeneration());
     }
 

@@ -619,6 +619,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public boolean tryClaimSequenceValues(Sequence sequence, SequenceStore.Counter counter) {
+        return context.tryClaimSequenceValues(sequence, counter);
+    }
+
+    @Override
     public SequenceStore.@Nullable Counter reclaimSequenceValues(Sequence previous, Sequence altered) {
         return context.reclaimSequenceValues(previous, altered);
     }

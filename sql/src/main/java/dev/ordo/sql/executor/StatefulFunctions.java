@@ -197,7 +197,11 @@ public final class StatefulFunctions {
         execution.getAccessControl().checkPrivilege(sequence, Privilege.UPDATE);
         Long value = (Long) requireNonNull(arguments[1]);
         boolean isCalled = arguments.length < 3 || (Boolean) requireNonNull(arguments[2]);
-        SequenceStore.setValue(execution.getTransaction(), execution.getCatalog(), sequence, value, isCalled);
+        if (execution.tryClaimSequenceValues(sequence, new SequenceStore.Counter(value, isCalled))) {
+            SequenceStore.startGeneration(execution.getTransaction(), execution.getCatalog(), sequence);
+        } else {
+            SequenceStore.setValue(execution.getTransaction(), execution.getCatalog(), sequence, value, isCalled);
+        }
         execution.reloadCatalog();
         execution.reportSetval(sequence.withNextGeneration());
         if (isCalled) {

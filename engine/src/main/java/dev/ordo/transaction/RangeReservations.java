@@ -1,0 +1,121 @@
+package dev.ordo.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import dev.ordo.sql.catalog.Sequence;
+import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.Outcome;
+import dev.ordo.storage.ReadMode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes {@code setval(s, nextval(s) + 9)} atomic. Other sessions draw until its commit, so it must not write the counter. It takes the
+ * values of its range out of the reserved blocks at once instead. An instance belongs to one connection.
+ */
+final class RangeReservations {
+    private static final int MAX_VALUE_COUNT = 1 << 28;
+
+    /** What the running statement has taken from one sequence. */
+    private record Usage(long lastValue, long valueCount) {}
+
+    /** Consecutive values that only this connection draws, so that the next attempt of its statement succeeds. */
+    private record OwnBlock(int generation, long nextValue, long valueCount) {}
+
+    private final SiteServices site;
+    private final Map<Integer, Usage> usagesByOid = new HashMap<>();
+    private final Map<Integer, OwnBlock> blocksByOid = new HashMap<>();
+    private final Set<Integer> claimedOids = new HashSet<>();
+
+    RangeReservations(SiteServices site) {
+        this.site = site;
+    }
+
+    void beginStatement() {
+        usagesByOid.clear();
+        claimedOids.clear();
+    }
+
+    void recordDraw(int sequenceOid, long value) {
+        recordUsage(sequenceOid, value, 1);
+    }
+
+    private void recordUsage(int sequenceOid, long lastValue, long valueCount) {
+        usagesByOid.merge(
+                sequenceOid,
+                new Usage(lastValue, valueCount),
+                (known, _) -> new Usage(lastValue, known.valueCount() + valueCount));
+    }
+
+    /** Takes valueCount values of this connection's block of sequence, and returns the first. Returns null if it has too few. */
+    @Nullable
+    Long takeOwnValues(Sequence sequence, long valueCount) {
+        OwnBlock block = blocksByOid.remove(sequence.oid());
+        if (block == null || block.generation() != sequence.generation() || block.valueCount() < valueCount) {
+            return null;
+        }
+        blocksByOid.put(
+                sequence.oid(),
+                new OwnBlock(
+                        block.generation(),
+                        block.nextValue() + valueCount * sequence.increment(),
+                        block.valueCount() - valueCount));
+        return block.nextValue();
+    }
+
+    /**
+     * Returns how many values after the statement's last draw from sequence the counter uses up, or -1 if it gives that one
+     * back. Returns null if counter does not continue such a draw.
+     */
+    @Nullable
+    Integer countValues(Sequence sequence, SequenceStore.Counter counter) {
+        Usage usage = usagesByOid.get(sequence.oid());
+        if (usage == null || sequence.isCyclic() || !sequence.isInRange(counter.lastValue())) {
+            return null;
+        }
+        long distance = LongMath.saturatedSubtract(counter.lastValue(), usage.lastValue());
+        long count = distance / sequence.increment() - (counter.isCalled() ? 0 : 1);
+        return distance % sequence.increment() == 0
+                        && count >= -Math.min(1, usage.valueCount())
+                        && count <= MAX_VALUE_COUNT
+                ? Integer.valueOf((int) count)
+                : null;
+    }
+
+    /** Takes valueCount values, a result of {@link #countValues}. If others have one, it prepares the next attempt. It blocks. */
+    boolean tryClaimValues(Sequence sequence, int valueCount) {
+        Usage usage = requireNonNull(usagesByOid.get(sequence.oid()));
+        boolean isClaimed = blocksByOid.containsKey(sequence.oid())
+                ? takeOwnValues(sequence, valueCount) != null
+                : site.sequences.tryClaimValues(sequence, usage.lastValue(), valueCount);
+        if (isClaimed) {
+            recordUsage(sequence.oid(), usage.lastValue() + valueCount * sequence.increment(), valueCount);
+            claimedOids.add(sequence.oid());
+        } else {
+            long neededCount = (usage.valueCount() + valueCount) * (claimedOids.contains(sequence.oid()) ? 2 : 1);
+            Outcome.Block block = site.sequences.reserveValues(sequence, Ints.saturatedCast(neededCount));
+            blocksByOid.put(
+                    sequence.oid(), new OwnBlock(sequence.generation(), block.firstValue(), block.valueCount()));
+        }
+        return isClaimed;
+    }
+
+    /** Returns the site's values after the claimed ones, which the commit would discard, and lets transaction see that counter. */
+    void endStatement(RecordingTransaction transaction) {
+        if (claimedOids.isEmpty() || site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION) {
+            return;
+        }
+        for (int oid : claimedOids) {
+            if (!transaction.privateSequences.usesCounter(oid)) {
+                site.sequences.returnValues(oid).join();
+            }
+        }
+        transaction.tryMoveSnapshot(ReadMode.BLOCKING);
+    }
+}
