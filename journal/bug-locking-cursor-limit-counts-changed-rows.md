@@ -12,7 +12,7 @@ Cause: the cursor applies the LIMIT before it skips the rows that its transactio
 Fix: every locking cursor or suspended portal with LIMIT or OFFSET computes its rows when they are fetched. `RowsUnchanged` now
 filters between the sort and the limit, so changes between two fetches do not count either.
 `LockableRows` finds the locked rows of views and subqueries, which were never skipped. A locking clause in a subquery or WITH query
-has the same effect.
+has the same effect if that is [the only FROM item](bug-locked-with-query-loses-cursor-rows.md).
 
 Cost: its transaction is not replayed, and its sort keeps all rows.
 

@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.ast.Expression;
-import dev.ordo.sql.ast.FromItem;
+import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
 import dev.ordo.transaction.Transaction;
@@ -21,25 +20,9 @@ final class LockingCursors {
 
     static boolean hasLockingClause(PreparedSql statement) {
         return statement.getStatement() instanceof Query query
-                && query.body() instanceof Query.Select select
-                && (!query.locking().isEmpty() || (mayHaveSubquery(query, select) && countLockingQueries(query) > 0))
+                && query.body() instanceof Query.Select
+                && (!query.locking().isEmpty() || LockingSources.findLockingSource(query) != null)
                 && !BoundQueries.hasModification(query.with());
-    }
-
-    /** Spares most queries the search of their syntax tree. */
-    private static boolean mayHaveSubquery(Query query, Query.Select select) {
-        return query.with() != null || select.from().stream().anyMatch(LockingCursors::hasSubquery);
-    }
-
-    private static boolean hasSubquery(FromItem item) {
-        return item instanceof FromItem.Subquery
-                || (item instanceof FromItem.Join join && (hasSubquery(join.left()) || hasSubquery(join.right())));
-    }
-
-    private static long countLockingQueries(Query query) {
-        return SyntaxTrees.findAll(query, Query.class).stream()
-                .filter(part -> !part.locking().isEmpty())
-                .count();
     }
 
     /** Starts the query of cursor, with the versions of the locked rows as a hidden last column. */
@@ -49,10 +32,8 @@ final class LockingCursors {
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
         Query syntax = (Query) query.getStatement();
         // A skipped row must not count toward a limit, and a function runs only when its row is fetched.
-        boolean isLazy = syntax.limit() != null
-                || syntax.offset() != null
-                || syntax.locking().isEmpty()
-                || countLockingQueries(syntax) > 1;
+        boolean isLazy =
+                syntax.limit() != null || syntax.offset() != null || LockingSources.findLockingSource(syntax) != null;
         QueryResult eager =
                 isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
         QueryResult result =

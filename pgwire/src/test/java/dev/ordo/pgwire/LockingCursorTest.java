@@ -63,6 +63,13 @@ class LockingCursorTest extends ServerFixture {
         fetchAroundDeletion(query.replace("%s", "SELECT id FROM seats ORDER BY id + sold LIMIT 3 FOR UPDATE"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE EXISTS (SELECT FROM third WHERE third.sold = s.sold)", "JOIN third USING (sold)"})
+    void lockingWithQueryKeepsTheRowsThatItHasReturned(String clause) throws IOException {
+        fetchAroundDeletion("WITH third AS (SELECT * FROM seats WHERE id = 3 FOR UPDATE) SELECT s.id FROM seats s "
+                + clause + " FOR UPDATE OF s");
+    }
+
     @Test
     void rowsOfAWithQueryAreNotLocked() throws IOException {
         fetchAroundDeletion(

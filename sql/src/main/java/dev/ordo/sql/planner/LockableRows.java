@@ -1,8 +1,11 @@
 package dev.ordo.sql.planner;
 
+import dev.ordo.sql.ast.LockingSources;
+import dev.ordo.sql.ast.Query;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The tables whose rows a locking clause reaches through views and subqueries. It does not reach those of WITH queries. */
 final class LockableRows {
@@ -11,6 +14,13 @@ final class LockableRows {
 
     /** The key slots of all tables, which sorts must keep. */
     final BitSet keySlots = new BitSet();
+
+    /** The only inner query whose changed rows are skipped, or null. */
+    final @Nullable Query lockingSource;
+
+    LockableRows(Query query) {
+        this.lockingSource = LockingSources.findLockingSource(query);
+    }
 
     /** Notes that result has the rows of variables, as far as it keeps their keys. */
     void addQuery(Source result, List<Scope.RangeVariable> variables) {

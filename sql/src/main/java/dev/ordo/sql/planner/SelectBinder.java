@@ -133,7 +133,7 @@ final class SelectBinder {
     private @Nullable Scalar addRowVersions() {
         LockableRows lockableRows = binder.lockableRows;
         boolean isOutermost = query == binder.lockingCursorQuery;
-        if (lockableRows == null || (!isOutermost && query.locking().isEmpty())) {
+        if (lockableRows == null || (!isOutermost && query != lockableRows.lockingSource)) {
             return null;
         }
         List<Scalar> keys = new ArrayList<>();

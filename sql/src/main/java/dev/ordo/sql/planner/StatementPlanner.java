@@ -139,7 +139,7 @@ public final class StatementPlanner {
     public DmlPlan planLockingCursor(Query query) {
         binder.denyReplay("a cursor with a locking clause");
         binder.lockingCursorQuery = query;
-        binder.lockableRows = new LockableRows();
+        binder.lockableRows = new LockableRows(query);
         return planDml(query);
     }
 
