@@ -1,15 +1,17 @@
 # On slightly slow links, clients queue and nothing is refused
 
-Status: open
+Status: fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
-Symptom: with links at 85% of the need, requests wait for seconds in the clients' pools.
+Symptom: with links at 85% of the need, requests waited for up to 11 s in the clients' pools.
 
-Cause: suspected: a pool bounds the delay that the site sees, so the overload detection reacts late or never. In the simulation, 48 connections wait up to 6.4 s, and 32 are never refused.
+Cause: a pool bounds the queue. That stayed within the 125 ms which are tolerated as distance, and within the window even under overload.
 
-Fix: none yet.
+Fix: `ClientPools` recognizes a number of pending commits that stays at its peak. If heartbeats show a queue too, that is an overload after 4 s. An overloaded site that has refused nothing for 1 s admits an eighth less for 0.4 s, so that the freed connections empty the pools.
 
-Failed attempts: an open load in the simulation does not show it: at 3.2 to 3.8 Mbit/s, every answer came within 0.7 s.
+Failed attempts: suspending the tolerance under overload did not help, since overload was never detected, and it would have made a longer route a lasting overload.
 
-Test: `OpenNetworkBugsTest.refusesTheExcessOfAConnectionPoolOnSlightlySlowLinks`, which is expected to fail.
+Cost: 32 or more connections that saturate the links in a closed loop now get some 53000.
+
+Test: `SlowLinkScenarioTest.refusesTheExcessOfAConnectionPoolOnSlightlySlowLinks`, and `refusesNothingOfAnExhaustedPoolOnLinksThatHaveOnlyBecomeLonger` for the opposite.

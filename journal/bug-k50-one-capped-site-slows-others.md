@@ -1,15 +1,17 @@
-# One site with capped links causes errors at the others
+# One site with capped links delays the others
 
-Status: open
+Status: fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
-Symptom: other sites answer after more than 1 s, or with errors.
+Symptom: other sites answered after more than 1 s, or with errors.
 
-Cause: not known.
+Cause: a payload of the slow site can reach the sequencer long before a follower. The follower took it for queued and waited. Lost datagrams of that one peer also held all of its repairs back for 2 s.
 
-Fix: none yet.
+Fix: retransmissions count only if every majority has them. `SlowOrigins` finds an origin that alone is late, and its payloads are fetched from another peer.
 
-Failed attempts: in the simulation, a cap of 0.5 Mbit/s at any follower delays no other site beyond 0.2 s.
+Failed attempts: fetching from any origin that alone is late kept `TrafficScenarioTest`'s queues from draining. On equally slow links, only the sequencer's payloads are late.
 
-Test: none. It shows only on busy cores, and the simulation has no model of CPU time.
+Cost: none known.
+
+Test: `SlowLinkScenarioTest.waitsForNoSingleSlowOrigin`. Equal caps on all links of the site do not show it.

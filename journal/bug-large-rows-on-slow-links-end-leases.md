@@ -1,15 +1,13 @@
 # Many large rows on slow links end leases
 
-Status: open
+Status: fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
-Symptom: statements get 57P03, 25006 and 40003 at connected sites, instead of only 53000.
+Symptom: statements got 57P03, 25006 and 40003 at connected sites, instead of only 53000.
 
-Cause: suspected: the initial window takes longer than a lease to reach all peers.
+Cause: the window doubled before its first delayed sample, and a commit that had waited was sent with 200 ms left.
 
-Fix: none yet.
+Fix and cost: as for [a sudden cap](bug-k35-sudden-link-cap.md).
 
-Failed attempts: none.
-
-Test: `OpenNetworkBugsTest.keepsLeasesUnderABurstOfLargeRows`, which is expected to fail.
+Test: `SlowLinkScenarioTest.keepsLeasesUnderABurstOfLargeRows`.

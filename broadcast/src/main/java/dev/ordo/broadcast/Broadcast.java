@@ -203,10 +203,10 @@ public final class Broadcast {
         nextTimerNanos = 0;
     }
 
-    /** Reports that congestion has delayed frames, which will still arrive. Repairs then wait. This call is optional. */
-    public void handleCongestion() {
+    /** Reports that congestion has delayed frames from siteId, which will still arrive. Repairs then wait. This call is optional. */
+    public void handleCongestion(int siteId) {
         beginEvent();
-        site.recordCongestion();
+        getSender(siteId).queue.recordRetransmissions();
     }
 
     /** Reports that all writes up to {@code writeId}, inclusive, are durable. */
@@ -319,6 +319,7 @@ public final class Broadcast {
                 log.isMajority(peers.selectWithSelf(peer -> peer.isConnected)),
                 peers.hearsWorkingMajority(),
                 disk.isStalled(),
+                site.linkCongestion.isSaturated(),
                 log.getConfiguration(),
                 log.getLastSeqno(),
                 disk.getDurableSeqno(),
@@ -410,11 +411,15 @@ public final class Broadcast {
     }
 
     private void runTimers() {
+        site.linkCongestion = LinkCongestion.measureLinks(site, peers, log.getVoterSet());
         boolean hasRouteChanged = peers.updateRoutes();
         pool.prune(log.getStableState());
         rejoining.runTimers(delivery.awaitsState());
         election.runTimers(heartbeats.isEligible(), placement.getAdvertisedCostMillis());
-        repair.runTimers(follower.lacksViewStart() || timestampOrder.isClosing(), follower.awaitsQueuedPayload());
+        repair.runTimers(
+                follower.lacksViewStart() || timestampOrder.isClosing(),
+                follower.awaitsQueuedPayload(),
+                follower.hasGap() ? 0 : pool.getByteCount());
         if (election.hasWorkingSequencer() && !delivery.awaitsState()) {
             sendRequests();
         }

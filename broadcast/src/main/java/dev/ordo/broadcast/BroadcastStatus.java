@@ -8,6 +8,7 @@ import java.util.List;
  * @param sequencerSiteId the working sequencer, or 0 if this site knows none
  * @param hasMajority whether this site exchanges messages with a majority of the voters, itself included
  * @param hearsWorkingMajority whether a peer, which may not hear this site, reports a sequencer with a majority
+ * @param hasSaturatedLinks whether heartbeats show a standing queue on the links to every majority
  * @param configuration the latest configuration in the log
  * @param clusterStableSeqno the highest seqno that this site or a connected peer knows to be stable
  * @param pendingBytes the size of this site's submissions that are not yet stable
@@ -21,6 +22,7 @@ public record BroadcastStatus(
         boolean hasMajority,
         boolean hearsWorkingMajority,
         boolean isDiskStalled,
+        boolean hasSaturatedLinks,
         Configuration configuration,
         long lastSeqno,
         long durableSeqno,

@@ -33,7 +33,7 @@ final class FailureDetector {
 
     /** If a majority is late, the cause is this site or the whole network, and no other sequencer would do better. */
     boolean isSuspected(Peer peer) {
-        return !peer.isResponsive() && congestionNanos == 0 && isMajorityPrompt();
+        return !peer.isResponsive() && congestionNanos == 0 && !site.hasLinkQueues() && isMajorityPrompt();
     }
 
     /** Returns whether a majority's links have been slow lately, so that no site's links can be judged. */

@@ -32,6 +32,8 @@ final class Follower {
     private final PayloadPool pool;
     private final Election election;
     private final PayloadFetcher fetcher;
+    private final RequestWindow requestWindow;
+    private final SlowOrigins slowOrigins;
     /** The assignments of {@link #bufferedView} that are not yet in the log, by first seqno. */
     private final TreeMap<Long, BufferedOrder> orders = new TreeMap<>();
 
@@ -54,6 +56,8 @@ final class Follower {
         this.disk = disk;
         this.pool = pool;
         this.election = election;
+        this.requestWindow = new RequestWindow(site);
+        this.slowOrigins = new SlowOrigins(site);
         this.fetcher = new PayloadFetcher(site, peers);
     }
 
@@ -69,12 +73,33 @@ final class Follower {
 
     /** Returns whether the log waits for a payload that is probably queued on a congested link. */
     boolean awaitsQueuedPayload() {
-        return awaitedId != null && isQueued(awaitedId);
+        return awaitedId != null && pool.isQueued(awaitedId) && !isSilent(awaitedId.originSiteId());
     }
 
-    /** The stream of a silent origin has probably ended, however late it was. */
     private boolean isQueued(PayloadId id) {
-        return pool.isQueued(id) && !isSilent(id.originSiteId());
+        return pool.isQueued(id) && !needsCopies(id.originSiteId());
+    }
+
+    /** Returns the origins of the payloads that are still missing half of a failure timeout after their seqnos. */
+    private long findLateOrigins() {
+        long originSet = SiteSet.EMPTY;
+        for (BufferedOrder buffered : orders.values()) {
+            if (site.getNanosSince(buffered.receivedNanos()) < site.failureTimeoutNanos / 2) {
+                break;
+            }
+            long seqno = buffered.order().firstSeqno();
+            for (OrderItem item : buffered.order().items()) {
+                if (seqno++ > log.getLastSeqno() && item instanceof PayloadId id && pool.find(id) == null) {
+                    originSet |= SiteSet.of(id.originSiteId());
+                }
+            }
+        }
+        return originSet;
+    }
+
+    /** The stream of a silent origin has probably ended, and copies of the only slow stream can take faster links. */
+    private boolean needsCopies(int originSiteId) {
+        return isSilent(originSiteId) || slowOrigins.getOnlySlowOriginId() == originSiteId;
     }
 
     private boolean isSilent(int originSiteId) {
@@ -145,6 +170,7 @@ final class Follower {
             nearRequests.clear();
             pool.forgetOrdered();
             bufferedBytes = 0;
+            requestWindow.clearRequests();
             requestedSeqno = 0;
         }
     }
@@ -158,12 +184,17 @@ final class Follower {
         List<MissingPayload> missingPayloads = new ArrayList<>();
         long delayNanos = Long.MAX_VALUE;
         long lastSeqno = log.getLastSeqno();
-        if (SiteSet.contains(skippedOriginSet, firstId.originSiteId()) && isSilent(firstId.originSiteId())) {
+        slowOrigins.sampleLateOrigins(this::findLateOrigins, election.getSequencerId());
+        if (SiteSet.contains(skippedOriginSet, firstId.originSiteId()) && needsCopies(firstId.originSiteId())) {
             skippedOriginSet = SiteSet.EMPTY;
             requestedSeqno = 0;
         }
+        requestWindow.completeRequests(lastSeqno);
         for (Map.Entry<Long, BufferedOrder> buffered :
                 orders.tailMap(requestedSeqno, false).entrySet()) {
+            if (requestWindow.isFull() && buffered.getKey() > lastSeqno + 1) {
+                break;
+            }
             long remainingNanos = fetcher.getTimeoutNanos()
                     - site.getNanosSince(buffered.getValue().receivedNanos());
             if (remainingNanos > 0 || missingPayloads.size() >= PayloadFetcher.MAX_REQUESTED_PAYLOADS) {
@@ -177,13 +208,15 @@ final class Follower {
                         skippedOriginSet |= SiteSet.of(id.originSiteId());
                     } else {
                         missingPayloads.add(new MissingPayload(seqno, id));
+                        requestWindow.recordRequest(seqno, pool.getMeanPayloadBytes(id.originSiteId()));
                     }
                 }
                 requestedSeqno = seqno++;
             }
         }
         if (!missingPayloads.isEmpty() && election.getSequencerId() != 0) {
-            Peer asked = fetcher.requestPayloads(missingPayloads, election.getSequencerId());
+            Peer asked = fetcher.requestPayloads(
+                    missingPayloads, election.getSequencerId(), slowOrigins.getOnlySlowOriginId());
             if (asked.id != election.getSequencerId()) {
                 long deadlineNanos =
                         site.getNowNanos() + asked.estimateRoundTripNanos() + 4 * fetcher.getTimeoutNanos();

@@ -15,6 +15,8 @@ final class LocalSite {
     final RandomGenerator random;
     final QueueDelay queueDelay;
 
+    LinkCongestion linkCongestion = LinkCongestion.NONE;
+
     long viewChangeCount;
     long resubmittedPayloadCount;
     long requestedPayloadCount;
@@ -26,7 +28,7 @@ final class LocalSite {
     private final LongSupplier nanoClock;
     private long clockNanos;
     private long elapsedNanos;
-    private long congestionNanos;
+    private long resumedElapsedNanos;
     private long nowNanos = START_NANOS;
 
     LocalSite(int id, BroadcastSettings settings, LongSupplier nanoClock, RandomGenerator random) {
@@ -50,6 +52,7 @@ final class LocalSite {
         // A backward step counts as 0, because peers take a falling elapsed time for a restored memory snapshot.
         long stepNanos = Math.max(0, clockNanos - previousClockNanos);
         elapsedNanos += stepNanos;
+        resumedElapsedNanos = stepNanos > settings.getHeartbeatIntervalNanos() ? elapsedNanos : resumedElapsedNanos;
         nowNanos += Math.min(stepNanos, failureTimeoutNanos / 4);
     }
 
@@ -76,18 +79,24 @@ final class LocalSite {
         return Math.min(queueDelay.getNanos() / 4, failureTimeoutNanos / 16);
     }
 
-    void recordCongestion() {
-        congestionNanos = nowNanos;
+    /** Returns whether this site has paused within the last durationNanos of elapsed time. */
+    boolean hasPausedWithin(long durationNanos) {
+        return elapsedNanos - resumedElapsedNanos < durationNanos;
     }
 
     /** Returns whether the transport is retransmitting many frames, so that a missing one is probably on its way. */
     boolean awaitsRetransmissions() {
-        return getNanosSince(congestionNanos) < 2 * failureTimeoutNanos;
+        return linkCongestion.awaitsRetransmissions();
+    }
+
+    /** Returns whether the links to every majority have queues, so that a copy of a late frame would be late too. */
+    boolean hasLinkQueues() {
+        return awaitsRetransmissions() || linkCongestion.delayNanos() > 0;
     }
 
     /** Returns what timeouts must allow for the links' queues. */
     long getQueueAllowanceNanos() {
-        return awaitsRetransmissions() ? failureTimeoutNanos : queueDelay.getNanos();
+        return hasLinkQueues() ? Math.max(failureTimeoutNanos, linkCongestion.delayNanos()) : queueDelay.getNanos();
     }
 
     boolean isCongested() {

@@ -43,6 +43,10 @@ final class LogRepair {
     private LogPosition target = LogPosition.NONE;
 
     private long targetNanos;
+
+    /** The end of the log at the last {@link #runTimers} without a repair. */
+    private LogPosition checkedPosition = LogPosition.NONE;
+
     private @Nullable Peer source;
     private long nextSeqno;
     private long goalSeqno;
@@ -90,8 +94,10 @@ final class LogRepair {
      *
      * @param isCongested whether the entries are on their way. A repair would send them twice, so it starts only if a
      *     majority has left this site behind for longer
+     * @param streamedBytes the size of the unstable payloads that have arrived, or 0 if assignments were lost. The rest of a
+     *     flowing stream may be queued, so a repair then starts small
      */
-    void runTimers(boolean isUrgent, boolean isCongested) {
+    void runTimers(boolean isUrgent, boolean isCongested, long streamedBytes) {
         if (election.getRole() == Role.CANDIDATE || !log.hasBase() || !disk.hasCapacity()) {
             progressNanos = site.getNowNanos();
             repairableNanos = site.getNowNanos();
@@ -109,17 +115,21 @@ final class LogRepair {
         }
         LogPosition lastPosition = log.getLastPosition();
         LogPosition bestPosition = findBestPosition(isCongested && !isUrgent);
-        if (!target.isAfter(lastPosition) || target.isAfter(bestPosition)) {
+        boolean isStreamFlowing = isCongested && site.hasLinkQueues() && lastPosition.isAfter(checkedPosition);
+        checkedPosition = lastPosition;
+        if (!target.isAfter(lastPosition) || target.isAfter(bestPosition) || isStreamFlowing) {
             target = bestPosition;
             targetNanos = site.getNowNanos();
         }
         long maxLagNanos =
                 (isCongested ? site.failureTimeoutNanos : site.failureTimeoutNanos / 4) + site.getQueueAllowanceNanos();
-        if (site.awaitsRetransmissions() && election.hasWorkingSequencer()) {
+        if (site.hasLinkQueues() && election.hasWorkingSequencer()) {
             maxLagNanos = 5 * site.failureTimeoutNanos;
         }
         if (target.isAfter(lastPosition) && (isUrgent || site.getNanosSince(targetNanos) >= maxLagNanos)) {
-            startRepair(isCongested || site.isCongested());
+            startRepair(isCongested
+                    || site.isCongested()
+                    || (!isUrgent && streamedBytes > MIN_WINDOW_BYTES && election.hasWorkingSequencer()));
         } else {
             repairableNanos = site.getNowNanos();
         }
@@ -295,7 +305,7 @@ final class LogRepair {
 
     /** Prefers near peers, and spares the sequencer, peers that lag or answer late, and those that failed a request lately. */
     private long estimateCostNanos(Peer peer) {
-        long costNanos = peer.estimateRoundTripNanos();
+        long costNanos = peer.estimateRoundTripNanos() + peer.queue.getDelayNanos();
         costNanos += peer.id == election.getSequencerId() ? costNanos / 2 : 0;
         boolean isUnreliable = target.isAfter(peer.lastPosition)
                 || peer.getStanding().isDiskStalled()

@@ -97,7 +97,10 @@ final class LogServer {
             int holderId = requester.id == election.getSequencerId()
                     ? absentPayloads.getFirst().id().originSiteId()
                     : election.getSequencerId();
-            peers.sendToAll(SiteSet.of(holderId), Channel.CONTROL, new PayloadRequest(requester.id, absentPayloads));
+            peers.sendToAll(
+                    SiteSet.of(holderId) & ~SiteSet.of(requester.id),
+                    Channel.CONTROL,
+                    new PayloadRequest(requester.id, absentPayloads));
         }
     }
 

@@ -50,11 +50,11 @@ final class Outbox {
         }
     }
 
-    /** Queues payload for the sites in recipientSet that are alive. */
+    /** Queues payload for the sites in recipientSet that receive the live stream. */
     void addPayload(Payload payload, long recipientSet) {
         byte[] frame = peers.encode(new Submission(payload));
         for (Peer peer : peers.getAll()) {
-            if (SiteSet.contains(recipientSet, peer.id) && peer.isAlive()) {
+            if (SiteSet.contains(recipientSet, peer.id) && peer.receivesStream()) {
                 links[peer.id].payloadFrames.add(frame);
                 links[peer.id].heldBytes += frame.length;
             }

@@ -18,11 +18,19 @@ final class PayloadFetcher {
 
     /** Returns how long a payload may be late before it is requested. A copy of a queued one would lengthen the queues. */
     long getTimeoutNanos() {
-        return site.failureTimeoutNanos / 80 + site.getQueueAllowanceNanos() * (site.awaitsRetransmissions() ? 5 : 1);
+        return site.failureTimeoutNanos / 80
+                + (site.awaitsRetransmissions()
+                        ? 5 * site.failureTimeoutNanos
+                        : Math.min(site.failureTimeoutNanos, site.getQueueAllowanceNanos()));
     }
 
     /** Asks holderId, which has the payloads, unless a nearer peer hears their origins. Returns whom it asked. */
     Peer requestPayloads(List<MissingPayload> payloads, int holderId) {
+        return requestPayloads(payloads, holderId, 0);
+    }
+
+    /** The same, but prefers any peer to slowSiteId, which may be 0. */
+    Peer requestPayloads(List<MissingPayload> payloads, int holderId, int slowSiteId) {
         long originSet = SiteSet.EMPTY;
         for (MissingPayload missing : payloads) {
             originSet |= SiteSet.of(missing.id().originSiteId());
@@ -32,8 +40,12 @@ final class PayloadFetcher {
             boolean hearsOrigins = (originSet & ~(peer.report.heardSites() | SiteSet.of(peer.id))) == SiteSet.EMPTY;
             if (peer.canAck()
                     && hearsOrigins
+                    && peer.id != slowSiteId
                     && peer.isPrompt()
-                    && (!nearest.isPrompt() || peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos())) {
+                    && peer.queue.getDelayNanos() == 0
+                    && (nearest.id == slowSiteId
+                            || !nearest.isPrompt()
+                            || peer.estimateRoundTripNanos() < nearest.estimateRoundTripNanos())) {
                 nearest = peer;
             }
         }

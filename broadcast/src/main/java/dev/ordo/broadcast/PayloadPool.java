@@ -28,6 +28,7 @@ final class PayloadPool {
         private long epochStartCounter;
         private long byteCount;
         private long lastAddedNanos;
+        private long meanPayloadBytes;
 
         /** The counter of the payload after the latest gap, and when that gap is to be requested. */
         private long gapEndCounter;
@@ -149,6 +150,7 @@ final class PayloadPool {
             queue.epochStartCounter = Math.max(queue.epochStartCounter, payload.counter());
         }
         queue.byteCount += Entry.estimateBytes(payload);
+        queue.meanPayloadBytes += (payload.data().length - queue.meanPayloadBytes) / 4;
         // The origin's window is as large, so what exceeds it is stable or belongs to an ended epoch.
         while (queue.byteCount > site.settings.maxInFlightBytes() && queue.payloadsByCounter.size() > 1) {
             queue.removeFirst();
@@ -166,6 +168,15 @@ final class PayloadPool {
     Payload findAfter(int originSiteId, long incarnation, long counter) {
         return find(new PayloadId(
                 originSiteId, incarnation, Math.max(counter + 1, getQueue(originSiteId).epochStartCounter)));
+    }
+
+    long getByteCount() {
+        return queues.stream().mapToLong(queue -> queue.byteCount).sum();
+    }
+
+    /** Returns the recent mean size of the origin's payloads. */
+    long getMeanPayloadBytes(int originSiteId) {
+        return getQueue(originSiteId).meanPayloadBytes;
     }
 
     /** Notes that a sequencer has assigned a seqno to the payload. */
@@ -192,15 +203,18 @@ final class PayloadPool {
      */
     boolean isQueued(PayloadId id) {
         OriginQueue queue = getQueue(id.originSiteId());
-        return queue.incarnation == id.incarnation() && id.counter() > queue.streamedCounter && isBacklogged(queue);
+        return queue.incarnation == id.incarnation()
+                && id.counter() > queue.streamedCounter
+                && (site.hasLinkQueues() || isBacklogged(queue));
     }
 
     private boolean isBacklogged(OriginQueue queue) {
         return site.getNowNanos() < queue.backlogEndNanos;
     }
 
-    void clear(int originSiteId) {
-        getQueue(originSiteId).clear();
+    /** Keeps the earlier payloads, which the sequencer may have ordered already, but offers them to no sequencer. */
+    void startEpoch(int originSiteId, long firstCounter) {
+        getQueue(originSiteId).epochStartCounter = firstCounter;
     }
 
     /** Drops the payloads that are stable, and those of silent origins. */
@@ -208,7 +222,8 @@ final class PayloadPool {
         for (OriginQueue queue : queues) {
             queue.overdueCounter = queue.sampledOrderedCounter;
             queue.sampledOrderedCounter = queue.orderedCounter;
-            if (site.getNanosSince(queue.lastAddedNanos) > EXPIRY_TIMEOUTS * site.failureTimeoutNanos) {
+            if (site.getNanosSince(queue.lastAddedNanos)
+                    > EXPIRY_TIMEOUTS * (site.failureTimeoutNanos + site.getQueueAllowanceNanos())) {
                 queue.clear();
             } else if (queue.incarnation == stableState.getIncarnation(queue.originSiteId)) {
                 long stableCounter = stableState.getCounter(queue.originSiteId);

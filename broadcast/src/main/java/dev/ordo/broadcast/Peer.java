@@ -12,9 +12,13 @@ final class Peer {
     /** A pause is remembered for this many failure timeouts. */
     private static final int PAUSE_MEMORY_TIMEOUTS = 75;
 
+    /** A silent peer is sent the live stream for this many failure timeouts. */
+    private static final int STREAM_TIMEOUTS = 5;
+
     private static final long NO_SAMPLE = Long.MAX_VALUE;
 
     final int id;
+    final LinkQueue queue;
 
     SiteReport report = SiteReport.UNKNOWN;
     Ordering ordering = Ordering.SEQUENCER;
@@ -83,6 +87,7 @@ final class Peer {
     Peer(int id, LocalSite site) {
         this.id = id;
         this.site = site;
+        this.queue = new LinkQueue(site);
     }
 
     SiteReport.Standing getStanding() {
@@ -91,6 +96,11 @@ final class Peer {
 
     boolean isAlive() {
         return site.isRecent(heardNanos + site.getQueueAllowanceNanos());
+    }
+
+    /** Returns whether it is sent the live stream. Its own frames may only be queued, and a repair would cost more. */
+    boolean receivesStream() {
+        return isAlive() || site.getNanosSince(heardNanos) < STREAM_TIMEOUTS * site.failureTimeoutNanos;
     }
 
     /** Returns whether the direct link has worked both ways within the failure timeout. */
@@ -147,7 +157,12 @@ final class Peer {
             long ageNanos = site.getElapsedNanos() - echo.sentNanos();
             echoedNanos = Math.max(echoedNanos, site.getNowNanos() - ageNanos);
             if (isDirect) {
-                recordRoundTrip(ageNanos - echo.heldNanos());
+                long roundTripNanos = ageNanos - echo.heldNanos();
+                if (!site.hasPausedWithin(ageNanos)) {
+                    queue.recordExcess(roundTripNanos
+                            - Math.min(roundTripNanos, Math.min(windowMinimumNanos, previousWindowMinimumNanos)));
+                }
+                recordRoundTrip(roundTripNanos);
             }
         }
         if (heartbeat.incarnation() == incarnation && heartbeat.sentNanos() < reportSentNanos) {

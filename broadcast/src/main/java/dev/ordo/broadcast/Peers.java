@@ -116,9 +116,10 @@ final class Peers {
         for (Peer peer : peers) {
             // Heartbeats confirm only their own channel. The others may still be dialing after a partition.
             boolean isDialing = peer.relaySiteId != 0 && !network.isConnected(peer.id);
-            int relaySiteId = isLinkReliable(peer) && !isDialing ? 0 : findRelay(peer);
+            boolean isQueued = site.hasLinkQueues() && mayBeQueued(peer);
+            int relaySiteId = isQueued || (isLinkReliable(peer) && !isDialing) ? 0 : findRelay(peer);
             List<Integer> furtherRelayIds = List.of();
-            if (relaySiteId == 0 && !isDirectRouteConfirmed(peer)) {
+            if (relaySiteId == 0 && !isQueued && !isDirectRouteConfirmed(peer)) {
                 List<Integer> relayIds = RouteSearch.findRelayIds(
                         this, peer, select(this::canRelay), select(this::hasFreshReport) & configuredSites);
                 if (relayIds.size() > 1) {
@@ -126,7 +127,7 @@ final class Peers {
                     furtherRelayIds = relayIds.subList(1, relayIds.size());
                 }
             }
-            boolean isConnected = peer.isAlive() && (peer.report.hears(site.id) || relaySiteId != 0);
+            boolean isConnected = peer.isAlive() && (isHeardBy(peer) || relaySiteId != 0);
             // A relay that is only late still forwards what it is sent, whereas the failed direct link loses it.
             if (relaySiteId == 0
                     && peer.relaySiteId != 0
@@ -153,11 +154,11 @@ final class Peers {
         sendFrame(peer, channel, encode(message));
     }
 
-    /** Sends to the sites in {@code siteSet} that are alive. The others catch up from a log when they return. */
+    /** Sends to the sites in {@code siteSet} that receive the live stream. The others catch up from a log when they return. */
     void sendToAll(long siteSet, Channel channel, Message message) {
         byte[] frame = encode(message);
         for (Peer peer : peers) {
-            if (SiteSet.contains(siteSet, peer.id) && peer.isAlive()) {
+            if (SiteSet.contains(siteSet, peer.id) && peer.receivesStream()) {
                 sendFrame(peer, channel, frame);
             }
         }
@@ -220,8 +221,22 @@ final class Peers {
     private boolean isDirectRouteConfirmed(Peer peer) {
         // A growing queue spreads the heartbeats out, while other frames keep arriving. A relay would double the load.
         boolean isReportQueued = site.getNanosSince(peer.heardDirectlyNanos) < getLinkTimeoutNanos()
-                && site.getNanosSince(peer.reportNanos) < 2 * site.failureTimeoutNanos;
-        return (hasFreshReport(peer) || isReportQueued) && peer.report.hears(site.id);
+                && site.getNanosSince(peer.reportNanos)
+                        < 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos());
+        return (hasFreshReport(peer) || isReportQueued) && isHeardBy(peer);
+    }
+
+    /** On a congested link, one large frame can keep the peer from hearing this site for a moment. */
+    private boolean isHeardBy(Peer peer) {
+        return peer.report.hears(site.id)
+                || (site.hasLinkQueues() && site.getNanosSince(peer.confirmedNanos) < 2 * getLinkTimeoutNanos());
+    }
+
+    /** Returns whether a queue could explain the silence of a direct route. Only a relay without a queue then helps. */
+    private boolean mayBeQueued(Peer peer) {
+        return peer.relaySiteId == 0
+                && site.getNanosSince(peer.confirmedNanos)
+                        < 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos());
     }
 
     private boolean canRelay(Peer neighbor) {
@@ -229,7 +244,7 @@ final class Peers {
     }
 
     private boolean isLinkReliable(Peer peer) {
-        return peer.isLinkUp && site.getNowNanos() >= peer.avoidLinkUntilNanos;
+        return peer.isLinkUp && (site.getNowNanos() >= peer.avoidLinkUntilNanos || site.hasLinkQueues());
     }
 
     /** Returns the neighbor with the shortest path to the destination, or 0. Without its report, assumes symmetry. */
@@ -244,6 +259,9 @@ final class Peers {
                 continue;
             }
             if (destination.isLinkUp && !(isLinkReliable(neighbor) && neighbor.isPrompt())) {
+                continue;
+            }
+            if (mayBeQueued(destination) && (!neighbor.isPrompt() || neighbor.queue.getDelayNanos() > 0)) {
                 continue;
             }
             long costNanos = neighbor.estimateRoundTripNanos()

@@ -93,7 +93,7 @@ final class Submissions {
         unsentBytes = 0;
         sentBytes = 0;
         startsEpoch = true;
-        pool.clear(site.id);
+        pool.startEpoch(site.id, lastCounter + 1);
     }
 
     /** Forgets the stable payloads, and sends those that fit the window. */
@@ -130,8 +130,9 @@ final class Submissions {
         }
         long routeChangedNanos =
                 election.getRole() == Role.SEQUENCER ? 0 : peers.get(election.getSequencerId()).routeChangedNanos;
-        boolean isNewRoute = resubmittedView != election.getView() || resubmittedRouteNanos != routeChangedNanos;
-        if (resubmittedView != election.getView()) {
+        boolean isSameView = resubmittedView == election.getView();
+        boolean isNewRoute = !isSameView || resubmittedRouteNanos != routeChangedNanos;
+        if (!isSameView) {
             site.queueDelay.resetBase(site.getNowNanos());
         }
         resubmittedRouteNanos = routeChangedNanos;
@@ -158,6 +159,7 @@ final class Submissions {
             timeoutCount = isNewRoute ? 0 : timeoutCount + 1;
             // The payloads may only be queued. If they are lost, the last one shows the sequencer a gap to fetch.
             boolean mayBeQueued = timeoutCount == 1
+                    || (isSameView && timeoutCount == 0 && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES)
                     || (timeoutCount < MAX_BACKOFF_FACTOR
                             && site.isCongested()
                             && sentBytes > MAX_CHEAP_RESUBMISSION_BYTES);

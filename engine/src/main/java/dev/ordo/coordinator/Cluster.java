@@ -27,6 +27,11 @@ public interface Cluster {
     /** Returns whether this site exchanges messages with a majority, even if the order is stalled. */
     boolean hasMajority();
 
+    /** Returns whether the links to every majority have a standing queue, whatever their distance. */
+    default boolean hasSaturatedLinks() {
+        return false;
+    }
+
     /** Returns false from this site's start until it keeps pace with the order. */
     default boolean hasCaughtUp() {
         return true;

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class ChunkTable {
     private static final long MAX_STAGED_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
+    private static final long MIN_TYPICAL_CHUNK_BYTES = 16 << 10;
+
     private final StoreWriter writer;
 
     /** Copies of stored chunks, by the key of their first. They affect only speed, and differ between sites. */
@@ -80,6 +82,14 @@ final class ChunkTable {
                                 getKey(siteId, commit.chunkGroupId(), 0),
                                 getKey(siteId, commit.chunkGroupId(), commit.chunkCount()))
                         .size();
+    }
+
+    /** Estimates the size of the chunks of commit from the middle one. Their size depends on the origin's release. */
+    long estimateBytes(int siteId, Message.Commit commit) {
+        VersionedValue row = commit.chunkCount() == 0
+                ? null
+                : writer.get(getKey(siteId, commit.chunkGroupId(), (commit.chunkCount() - 1) / 2), ReadMode.BLOCKING);
+        return commit.chunkCount() * Math.max(MIN_TYPICAL_CHUNK_BYTES, row == null ? 0 : row.value().length);
     }
 
     boolean hasChunk(int siteId, Message.Commit commit, int index) {

@@ -12,8 +12,6 @@ final class HeapShortageDetector {
     /** The commits of one entry were admitted for up to this part of the smallest declared heap. */
     private static final int HEAP_DIVISOR = 2;
 
-    static final long TYPICAL_CHUNK_BYTES = 128 << 10;
-
     private final StoreReader state;
     private final ChunkTable chunks;
     private final ChangeCapture changes;
@@ -41,7 +39,7 @@ final class HeapShortageDetector {
             // This process may have declared its heap while a commit's chunks were being sent.
             if (message instanceof Message.Commit commit
                     && (smallestDeclaredBytes > heapBytes
-                            || commit.chunkCount() * TYPICAL_CHUNK_BYTES > heapBytes / HEAP_DIVISOR)) {
+                            || 2 * chunks.estimateBytes(entry.getOriginId(), commit) > heapBytes / HEAP_DIVISOR)) {
                 byteCount += estimateCommitBytes(entry.getOriginId(), commit);
             }
         }

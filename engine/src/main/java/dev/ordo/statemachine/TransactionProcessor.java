@@ -196,7 +196,7 @@ final class TransactionProcessor {
                 && changes.canCaptureStaged(staged.capture)) {
             return processStagedChunks(staged, commit.snapshotSeqno());
         }
-        writer.awaitCapacity(chunkCount * HeapShortageDetector.TYPICAL_CHUNK_BYTES);
+        writer.awaitCapacity(chunks.estimateBytes(originSiteId, commit));
         // All reads precede the first write, so nothing is applied before the last read has been certified.
         for (int index = 0; index < chunkCount; index++) {
             Step step = chunks.readChunk(originSiteId, commit, index);

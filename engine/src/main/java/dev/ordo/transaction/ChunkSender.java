@@ -18,8 +18,7 @@ final class ChunkSender {
     /** A chunk is sent only while the site's pending bulk data is below this size. */
     private static final long MAX_PENDING_BYTES = 2 << 20;
 
-    /** No more than this, or than is in flight, waits for the congestion window, so that no chunk times out there. */
-    private static final long MAX_QUEUED_BYTES = 192 << 10;
+    private static final long MAX_BYTES_PER_INTERVAL = 128 << 10;
 
     private static final double MAX_WRITE_PRESSURE = 0.5;
     private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -38,11 +37,12 @@ final class ChunkSender {
     private final List<byte[]> chunks;
     private final Consumer<Boolean> listener;
     private int sentCount;
+    private int answeredCount;
     private int pendingWriteCount;
     private boolean hasFailed;
     private long lastSendNanos;
 
-    /** listener gets true when the last chunk has been submitted, or false when the transfer is given up. */
+    /** listener gets true when the last chunk has been applied, or false when the transfer is given up. */
     ChunkSender(SiteServices site, long groupId, List<byte[]> chunks, Consumer<Boolean> listener) {
         this.site = site;
         this.groupId = groupId;
@@ -52,36 +52,48 @@ final class ChunkSender {
     }
 
     void start() {
-        site.scheduler.schedule(this::sendNextChunk, 0);
+        site.scheduler.schedule(this::sendNextChunks, 0);
     }
 
-    private void sendNextChunk() {
+    private void sendNextChunks() {
         long nowNanos = site.scheduler.getNanoTime();
         if (hasFailed || site.lease.isRevoked() || nowNanos - lastSendNanos > CHUNK_TIMEOUT_NANOS) {
             listener.accept(false);
             return;
         }
+        long byteCount = 0;
+        while (sentCount < chunks.size() && byteCount < MAX_BYTES_PER_INTERVAL && canSend()) {
+            lastSendNanos = nowNanos;
+            byte[] step = chunks.set(sentCount, SENT_CHUNK);
+            byteCount += step.length;
+            int writeCount = Step.countChunkWrites(step);
+            pendingWriteCount += writeCount;
+            Futures.whenDone(
+                    site.submitter.submit(new Message.Chunk(groupId, sentCount++, step), CHUNK_TIMEOUT_NANOS, null),
+                    delivery -> handleDelivery(delivery, writeCount));
+        }
+        if (sentCount < chunks.size()) {
+            site.scheduler.schedule(this::sendNextChunks, byteCount == 0 ? RETRY_NANOS : SEND_INTERVAL_NANOS);
+        }
+    }
+
+    /** The commit's timeout starts only after the last answer, since slow links can take longer for the chunks in flight. */
+    private void handleDelivery(Submitter.Delivery delivery, int writeCount) {
+        pendingWriteCount -= writeCount;
+        hasFailed |= !(delivery instanceof Submitter.Applied);
+        if (++answeredCount == chunks.size()) {
+            listener.accept(!hasFailed);
+        }
+    }
+
+    /** No more than one window waits at the site, so that no chunk times out there. */
+    private boolean canSend() {
         SendQueue queue = site.submitter.getQueue(TrafficClass.BULK);
-        if (queue.getPendingBytes() >= MAX_PENDING_BYTES
-                || queue.getQueuedBytes() > Math.max(MAX_QUEUED_BYTES, queue.getPendingBytes() / 2)
-                || pendingWriteCount >= MAX_PENDING_WRITE_COUNT
-                || site.store.getWritePressure() >= MAX_WRITE_PRESSURE
-                || !site.lease.isCurrent()) {
-            site.scheduler.schedule(this::sendNextChunk, RETRY_NANOS);
-            return;
-        }
-        lastSendNanos = nowNanos;
-        int writeCount = Step.countChunkWrites(chunks.get(sentCount));
-        pendingWriteCount += writeCount;
-        Message chunk = new Message.Chunk(groupId, sentCount, chunks.set(sentCount, SENT_CHUNK));
-        Futures.whenDone(site.submitter.submit(chunk, CHUNK_TIMEOUT_NANOS, null), delivery -> {
-            pendingWriteCount -= writeCount;
-            hasFailed |= !(delivery instanceof Submitter.Applied);
-        });
-        if (++sentCount == chunks.size()) {
-            listener.accept(true);
-        } else {
-            site.scheduler.schedule(this::sendNextChunk, SEND_INTERVAL_NANOS);
-        }
+        return queue.getPendingBytes() < MAX_PENDING_BYTES
+                && queue.getQueuedBytes()
+                        < Math.min(site.submitter.getEffectiveWindowBytes(), site.submitter.getBulkLimitBytes())
+                && pendingWriteCount < MAX_PENDING_WRITE_COUNT
+                && site.store.getWritePressure() < MAX_WRITE_PRESSURE
+                && site.lease.isCurrent();
     }
 }

@@ -41,7 +41,8 @@ final class CommitEncoder {
     /** The limit of all statements of a transaction together. */
     private static final int MAX_TOTAL_INVOCATION_BYTES = 512 << 10;
 
-    private static final int CHUNK_BYTES = 128 << 10;
+    /** Lease renewals wait behind a chunk, which takes a quarter of a second at 0.5 Mbit/s. */
+    static final int CHUNK_BYTES = 16 << 10;
 
     private static final Comparator<Read> READ_ORDER = Comparator.<Read, byte[]>comparing(
                     Read::key, Arrays::compareUnsigned)

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction between its COMMIT and its answer. */
 final class PendingCommit {
-    /** Applying a large transaction takes time, so its timeout grows by this much for each chunk. */
-    private static final long TIMEOUT_NANOS_PER_CHUNK = TimeUnit.MILLISECONDS.toNanos(30);
+    /** Applying a large transaction takes time, so its timeout grows by this much for each byte of its chunks. */
+    private static final long TIMEOUT_NANOS_PER_BYTE = 230;
 
     private static final long DISCARD_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -51,6 +51,7 @@ final class PendingCommit {
     private final ReadGate gate;
     private final Message.Commit message;
     private final List<byte[]> chunks;
+    private final long chunkBytes;
 
     /** Null unless the commit may be aborted early. */
     private final @Nullable CommitIntents intents;
@@ -67,6 +68,9 @@ final class PendingCommit {
             List<byte[]> chunks) {
         this.site = site;
         this.chunks = chunks;
+        this.chunkBytes = chunks.stream()
+                .mapToLong(chunk -> Math.max(chunk.length, CommitEncoder.CHUNK_BYTES))
+                .sum();
         this.transaction = transaction;
 
         this.connection = connection;
@@ -163,7 +167,7 @@ final class PendingCommit {
         if (isSent) {
             deadlineNanos = site.scheduler.getNanoTime()
                     + site.timeouts.submissionNanos()
-                    + message.chunkCount() * TIMEOUT_NANOS_PER_CHUNK;
+                    + chunkBytes * TIMEOUT_NANOS_PER_BYTE;
             submitCommit();
         } else {
             abandon(site.lease.isCurrent() ? createDroppedError() : gate.createRefusal(true));

@@ -102,7 +102,13 @@ final class SiteServices {
         catalogStore = sqlEngine.getCatalogStore();
         stateMachine = new StateMachine(store, sqlEngine, catalogStore, config.isOracleEnabled());
         stateMachine.getLocks().setTicketListener(ticket -> LockSupport.unpark(lockWaitersByTicket.get(ticket)));
-        submitter = new Submitter(cluster, scheduler, timeouts, config.batchIntervalNanos(), random.nextLong());
+        submitter = new Submitter(
+                cluster,
+                scheduler,
+                timeouts,
+                config.batchIntervalNanos(),
+                config.initialWindowBytes() / 4,
+                random.nextLong());
         digests = new DigestMonitor(config.siteId(), cluster);
         lease = new LeaseKeeper(store, cluster, stateMachine, scheduler, timeouts, submitter, digests, rowIds);
         progress = new PeerProgress(config.siteId(), store, cluster, scheduler, lease::isCurrent);
@@ -112,6 +118,7 @@ final class SiteServices {
                 store,
                 progress,
                 lease::isCurrent,
+                cluster::hasSaturatedLinks,
                 scheduler,
                 submitter,
                 counters,

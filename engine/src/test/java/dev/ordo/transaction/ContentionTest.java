@@ -263,7 +263,7 @@ class ContentionTest {
     void refusesNothingOnNoisyMachinesAtThreeQuartersOfCapacity() {
         cluster.getSites().forEach(site -> site.applyNanosPerMessage = 250_000);
         SplittableRandom random = new SplittableRandom(1);
-        for (int round = 0; round < 40; round++) {
+        for (int round = 0; round < 100; round++) {
             var site = cluster.getSite(1 + random.nextInt(3));
             site.isWithoutSequencer = true;
             cluster.schedule(

@@ -91,7 +91,8 @@ final class PeerNetwork implements Network, AutoCloseable {
     void start() {
         transport.setDisconnectListener(peerId -> protocolThread.post(core -> core.handleDisconnect(peerId)));
         setTopicHandler(ADDRESS_TOPIC, this::handleAddress);
-        transport.setCongestionListener(() -> protocolThread.handleEvent(Broadcast::handleCongestion));
+        transport.setCongestionListener(
+                peerId -> protocolThread.handleEvent(broadcast -> broadcast.handleCongestion(peerId)));
         // After any lost frame, commits wait for the catch-up lane.
         transport.executeOnCatchUpThreads(ThreadPriority::raisePriority);
         transport.start();

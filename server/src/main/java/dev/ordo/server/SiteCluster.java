@@ -110,6 +110,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public boolean hasSaturatedLinks() {
+        return protocolThread.getStatus().hasSaturatedLinks();
+    }
+
+    @Override
     public boolean hasMajority() {
         return protocolThread.getStatus().hasMajority();
     }

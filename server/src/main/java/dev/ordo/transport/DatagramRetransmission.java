@@ -17,7 +17,7 @@ final class DatagramRetransmission {
         void sendRetransmissionMessage(int peerId, Lane lane, byte[] message);
 
         /** Reports that many datagrams from the peer were lost, and that their copies are on their way. */
-        void reportCongestion();
+        void reportCongestion(int peerId);
     }
 
     /** From the receiver: the first and the last missing packet number. */
@@ -122,7 +122,7 @@ final class DatagramRetransmission {
 
     private void reportCongestion(long nowNanos) {
         congestionEndNanos = nowNanos + 4 * BURST_NANOS;
-        fallback.reportCongestion();
+        fallback.reportCongestion(peerId);
     }
 
     private void sendCopies(long firstNumber, long lastNumber) {

@@ -103,7 +103,7 @@ public final class Transport implements BulkTransport, Closeable {
     private @Nullable DatagramPort datagrams;
     private volatile @Nullable Handler bulkHandler;
     private volatile @Nullable Handler replicaHandler;
-    private volatile Runnable congestionListener = () -> {};
+    private volatile IntConsumer congestionListener = _ -> {};
     private volatile Duration silenceTimeout = Duration.ofSeconds(2);
     private volatile IntConsumer disconnectListener = _ -> {};
 
@@ -396,8 +396,8 @@ public final class Transport implements BulkTransport, Closeable {
         disconnectListener = listener;
     }
 
-    /** Sets the listener that runs on the protocol thread while a burst of lost datagrams is being retransmitted. */
-    public void setCongestionListener(Runnable listener) {
+    /** Sets the listener that gets a peer's id on the protocol thread while a burst of its lost datagrams is being retransmitted. */
+    public void setCongestionListener(IntConsumer listener) {
         congestionListener = listener;
     }
 
@@ -421,8 +421,8 @@ public final class Transport implements BulkTransport, Closeable {
         }
 
         @Override
-        public void reportCongestion() {
-            congestionListener.run();
+        public void reportCongestion(int peerId) {
+            congestionListener.accept(peerId);
         }
     }
 

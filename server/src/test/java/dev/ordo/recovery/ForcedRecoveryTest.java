@@ -54,6 +54,7 @@ class ForcedRecoveryTest implements RecoveryHost {
                 false,
                 hearsWorkingMajority,
                 false,
+                false,
                 configuration,
                 1,
                 1,

@@ -335,6 +335,7 @@ class StateTransferTest {
                     true,
                     true,
                     false,
+                    false,
                     CONFIGURATION,
                     0,
                     0,

@@ -109,7 +109,7 @@ class DatagramLinkTest {
         }
 
         @Override
-        public void reportCongestion() {
+        public void reportCongestion(int peerId) {
             isCongested = true;
         }
     }

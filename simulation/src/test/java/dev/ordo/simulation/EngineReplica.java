@@ -128,6 +128,11 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     }
 
     @Override
+    public boolean hasSaturatedLinks() {
+        return process.getStatus().hasSaturatedLinks();
+    }
+
+    @Override
     public boolean hasMajority() {
         return process.getStatus().hasMajority();
     }

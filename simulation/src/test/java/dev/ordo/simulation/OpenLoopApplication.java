@@ -73,6 +73,12 @@ final class OpenLoopApplication implements Application {
         }
     }
 
+    /** Runs text once at siteId, and passes its answer to listener. */
+    void startStatement(int siteId, String text, Consumer<Answer> listener) {
+        SiteProcess process = cluster.findProcess(siteId);
+        process.execute(() -> execute(process, connect(process), text, listener));
+    }
+
     private final class ConnectionPool {
         final Deque<Long> arrivalNanos = new ArrayDeque<>();
         private final SiteProcess process;

@@ -49,6 +49,11 @@ final class SimulatedNetwork {
     private final long[] uplinkBytesPerSecond = new long[MAX_SITE_COUNT + 1];
     private final long[] uplinkQueueEndNanos = new long[MAX_SITE_COUNT + 1];
 
+    /** By source and destination, or null if the link was never capped. */
+    private final CappedLink[][] cappedLinks = new CappedLink[MAX_SITE_COUNT + 1][MAX_SITE_COUNT + 1];
+
+    private final long[] sentBytesByChannel = new long[Channel.values().length];
+
     SimulatedNetwork(EventLoop loop) {
         this.loop = loop;
     }
@@ -101,6 +106,19 @@ final class SimulatedNetwork {
         uplinkBytesPerSecond[siteId] = bytesPerSecond;
     }
 
+    /** Makes one direction of a link a {@link CappedLink}. 0 removes the cap. */
+    void capLink(int sourceId, int destinationId, long bytesPerSecond) {
+        if (cappedLinks[sourceId][destinationId] == null) {
+            cappedLinks[sourceId][destinationId] = new CappedLink(loop);
+        }
+        cappedLinks[sourceId][destinationId].bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the size of the frames that all sites have sent on channel. */
+    long getSentBytes(Channel channel) {
+        return sentBytesByChannel[channel.ordinal()];
+    }
+
     void isolate(int siteId) {
         for (int otherId = 1; otherId <= MAX_SITE_COUNT; otherId++) {
             cut(siteId, otherId);
@@ -147,6 +165,18 @@ final class SimulatedNetwork {
         if (channel != Channel.CONTROL && isDialing(sourceId, destinationId)) {
             return;
         }
+        sentBytesByChannel[channel.ordinal()] += frame.length;
+        long byteCount = wireBytes;
+        Runnable departure = () -> propagateFrame(sourceId, destinationId, channel, frame, byteCount, arrival);
+        if (cappedLinks[sourceId][destinationId] == null) {
+            departure.run();
+        } else {
+            cappedLinks[sourceId][destinationId].enqueueFrame(channel, byteCount, departure);
+        }
+    }
+
+    private void propagateFrame(
+            int sourceId, int destinationId, Channel channel, byte[] frame, long wireBytes, Runnable arrival) {
         long baseNanos = delayNanos[sourceId][destinationId];
         if (uplinkBytesPerSecond[sourceId] != 0) {
             uplinkQueueEndNanos[sourceId] = Math.max(uplinkQueueEndNanos[sourceId], loop.getNowNanos())

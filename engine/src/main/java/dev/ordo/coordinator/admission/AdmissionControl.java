@@ -38,13 +38,19 @@ public final class AdmissionControl {
     /** Pacing allows bursts of this duration, since congested links space batches by up to half of it. */
     private static final long MAX_BURST_NANOS = TARGET_DELAY_NANOS / 2;
 
+    /** With a longer wait for the apply thread throughout an interval, it has worked at its capacity. */
+    private static final long MIN_APPLY_QUEUE_NANOS = TARGET_DELAY_NANOS / 4;
+
+    private final int siteId;
     private final Store store;
     private final PeerProgress progress;
     private final BooleanSupplier isLeaseCurrent;
+    private final BooleanSupplier hasSaturatedLinks;
     private final Submitter submitter;
     private final SendQueue transactions;
     private final Counters counters;
     private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final AtomicInteger arrivalCount = new AtomicInteger();
 
     /** The size of pending transactions from which further ones are refused. */
     private volatile long limitBytes = Long.MAX_VALUE;
@@ -52,6 +58,8 @@ public final class AdmissionControl {
     // The rest is used on the scheduler only.
     private final CongestionController controller;
     private final TrafficShare share;
+    private final ApplyCapacity capacity = new ApplyCapacity();
+    private final ClientPools pools;
     private long tickNanos;
     private long intervalStartNanos;
     private long minApplyDelayNanos = Long.MAX_VALUE;
@@ -62,18 +70,22 @@ public final class AdmissionControl {
             Store store,
             PeerProgress progress,
             BooleanSupplier isLeaseCurrent,
+            BooleanSupplier hasSaturatedLinks,
             Scheduler scheduler,
             Submitter submitter,
             Counters counters,
             long initialWindowBytes) {
+        this.siteId = siteId;
         this.store = store;
         this.progress = progress;
         this.isLeaseCurrent = isLeaseCurrent;
+        this.hasSaturatedLinks = hasSaturatedLinks;
         this.submitter = submitter;
         this.transactions = submitter.getQueue(TrafficClass.TRANSACTION);
         this.counters = counters;
         this.intervalStartNanos = scheduler.getNanoTime();
         this.tickNanos = intervalStartNanos;
+        this.pools = new ClientPools(MIN_BACKLOG_COUNT, intervalStartNanos);
         this.share = new TrafficShare(siteId);
         this.controller = new CongestionController(initialWindowBytes, intervalStartNanos);
         submitter.setWindowBytes(initialWindowBytes);
@@ -94,6 +106,7 @@ public final class AdmissionControl {
             checkLoad(transactions.getPendingBytes() * 7 / 8);
         }
         inFlightCount.incrementAndGet();
+        arrivalCount.incrementAndGet();
     }
 
     /** Ends a transaction that {@link #admitCommit} has counted. Thread-safe. */
@@ -112,6 +125,7 @@ public final class AdmissionControl {
     /** Notes an applied entry of any site. */
     public void handlePublished(int originSiteId, int messageCount) {
         share.recordMessages(originSiteId, messageCount);
+        capacity.recordMessages(originSiteId == siteId, messageCount);
     }
 
     /** Notes how long a uniformly delivered entry waited for the apply thread. */
@@ -120,7 +134,11 @@ public final class AdmissionControl {
     }
 
     public void tick(long nowNanos) {
+        pools.recordPendingCount(inFlightCount.get(), nowNanos - tickNanos, nowNanos);
         if (nowNanos - intervalStartNanos >= CongestionController.SAMPLE_INTERVAL_NANOS) {
+            boolean isSaturated = minApplyDelayNanos != Long.MAX_VALUE && minApplyDelayNanos > MIN_APPLY_QUEUE_NANOS;
+            capacity.endInterval(arrivalCount.getAndSet(0), isSaturated, nowNanos - intervalStartNanos);
+            controller.setApplyQueueDraining(isSaturated && capacity.exceedsLoad());
             intervalStartNanos = nowNanos;
             takeSample(nowNanos);
         }
@@ -129,7 +147,13 @@ public final class AdmissionControl {
                 controller.getPacingBytes(MAX_BURST_NANOS));
         tickNanos = nowNanos;
         if (controller.isOverloaded()) {
-            limitBytes = controller.getWindowBytes() * 9 / 8;
+            limitBytes = Math.min(
+                    controller.getWindowBytes() * 9 / 8,
+                    pools.computeLimitBytes(
+                            transactions.getPendingBytes(),
+                            counters.overloadRefusals.sum(),
+                            controller.isSaturated(),
+                            nowNanos));
             submitter.shedCommits(MAX_WAIT_NANOS, nowNanos);
         } else {
             limitBytes = Long.MAX_VALUE;
@@ -160,10 +184,17 @@ public final class AdmissionControl {
                 inFlightCount.get() >= MIN_BACKLOG_COUNT,
                 progress.isPeerLagging(nowNanos),
                 currentShare);
+        controller.setLinksLimitClients(pools.areExhausted() && hasSaturatedLinks.getAsBoolean());
         controller.handleSample(sample, nowNanos);
+        submitter.setCongestionState(controller.getBaseLatencyNanos() + applyDelayNanos, controller.isOverloaded());
         submitter.setWindowBytes(controller.getWindowBytes());
         LOGGER.debug(
-                "{}: windowBytes={}, isOverloaded={}", sample, controller.getWindowBytes(), controller.isOverloaded());
+                "siteId={}, {}: windowBytes={}, effectiveWindowBytes={}, isOverloaded={}",
+                siteId,
+                sample,
+                controller.getWindowBytes(),
+                submitter.getEffectiveWindowBytes(),
+                controller.isOverloaded());
     }
 
     private void checkLoad(long pendingBytes) {

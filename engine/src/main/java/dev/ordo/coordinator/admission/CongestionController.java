@@ -69,6 +69,9 @@ final class CongestionController {
     private long localDelayNanos;
     private long remainingHeadroomNanos;
     private boolean hasCongestedLinks;
+    private boolean isSaturated;
+    private boolean linksLimitClients;
+    private boolean isApplyQueueDraining;
 
     /** When a majority was last saturated. */
     private long majorityQueueNanos;
@@ -89,6 +92,11 @@ final class CongestionController {
         this.majorityQueueNanos = nowNanos;
         this.initialWindowBytes = initialWindowBytes;
         this.windowBytes = initialWindowBytes;
+    }
+
+    /** Is valid after the first sample. */
+    long getBaseLatencyNanos() {
+        return links.getBaseLatencyNanos();
     }
 
     long getWindowBytes() {
@@ -115,6 +123,21 @@ final class CongestionController {
         return overload.isOverloaded();
     }
 
+    /** Returns whether the bottleneck had a queue in the last sample. */
+    boolean isSaturated() {
+        return isSaturated;
+    }
+
+    /** Sets whether this site has an apply queue, and the capacity to remove it under the present load. */
+    void setApplyQueueDraining(boolean isDraining) {
+        isApplyQueueDraining = isDraining;
+    }
+
+    /** Sets whether all of the clients' connections are busy while the links have a queue, which may be within the tolerance. */
+    void setLinksLimitClients(boolean linksLimitClients) {
+        this.linksLimitClients = linksLimitClients;
+    }
+
     /** Notes that the site has no lease. Unless the majority has had a queue too, the cause is a fault and not the load. */
     void handleOutage(long majorityDelayNanos, long nowNanos) {
         recordMajorityDelay(majorityDelayNanos, nowNanos);
@@ -130,7 +153,11 @@ final class CongestionController {
     void handleSample(Sample sample, long nowNanos) {
         LatencySample payloads = sample.payloads();
         recordMajorityDelay(sample.majorityDelayNanos(), nowNanos);
-        elapsedNanos = Math.clamp(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS, STALL_FACTOR * elapsedNanos);
+        // On congested links, a window's payloads tend to complete together, once in each round trip.
+        long maxElapsedNanos = Math.max(
+                STALL_FACTOR * elapsedNanos,
+                hasCongestedLinks || linksLimitClients ? links.getBaseLatencyNanos() + 2 * TARGET_DELAY_NANOS : 0);
+        elapsedNanos = Math.clamp(nowNanos - sampleNanos, SAMPLE_INTERVAL_NANOS, maxElapsedNanos);
         long stallNanos = nowNanos - sampleNanos - elapsedNanos;
         sampleNanos = nowNanos;
         long linkDelayNanos = links.estimateDelayNanos(payloads, sample.applyDelayNanos(), windowBytes, nowNanos);
@@ -138,6 +165,9 @@ final class CongestionController {
         long queueDelayNanos =
                 Math.max(payloads.minLatencyNanos() - links.getBaseLatencyNanos(), sample.majorityDelayNanos());
         long responseDelayNanos = payloads.maxWaitNanos() + queueDelayNanos;
+        if (linkDelayNanos > 0 && sample.hasManyClients()) {
+            overload.handleLinkBacklog(payloads.maxWaitNanos(), sample.backlogWaitNanos());
+        }
         if (stallNanos > 0 && !isOverloaded()) {
             overload.handleStall(responseDelayNanos, stallNanos + elapsedNanos);
             return;
@@ -150,11 +180,19 @@ final class CongestionController {
         updateHeadroom(sample);
         boolean hasQueue = delayNanos > SATURATION_NANOS / 2 || queueDelayNanos > SATURATION_NANOS;
         updateRate(payloads, hasQueue);
-        boolean isSaturated = delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
+        boolean hasHiddenBacklog = linksLimitClients && responseDelayNanos > SATURATION_NANOS;
+        isSaturated = hasHiddenBacklog || delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
+        if (hasHiddenBacklog) {
+            overload.handleHiddenBacklog(elapsedNanos);
+        }
         long lagNanos = hasCongestedLinks ? queueDelayNanos : (long) (sample.applyDelayNanos() * LAG_WEIGHT);
         long backlogNanos = sample.hasManyClients() ? sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos) : 0;
         overload.handleSample(
-                responseDelayNanos, backlogNanos, isSaturated || remainingHeadroomNanos > 0, elapsedNanos);
+                responseDelayNanos,
+                backlogNanos,
+                isSaturated || remainingHeadroomNanos > 0,
+                isApplyQueueDraining && 2 * sample.applyDelayNanos() >= delayNanos,
+                elapsedNanos);
         hasCongestedLinks = overload.isCongested() && (hasCongestedLinks || linkDelayNanos > 0);
         double nextBytes = isOverloaded()
                 ? computeOverloadWindow(sample, delayNanos, hasQueue)

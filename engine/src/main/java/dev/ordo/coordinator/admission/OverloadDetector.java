@@ -2,6 +2,8 @@ package dev.ordo.coordinator.admission;
 
 import static dev.ordo.coordinator.Timeouts.TARGET_DELAY_NANOS;
 
+import dev.ordo.coordinator.Timeouts;
+
 /**
  * Tells an overload from the backlog of a burst or a stall. Updates pass the window in order, so their response time falls
  * exactly if the capacity exceeds the load. A backlog is thus <em>standing</em> while the bottleneck is congested and the
@@ -48,19 +50,24 @@ final class OverloadDetector {
      *
      * @param delayNanos the response time of its completed updates beyond the base latency, with their wait for the window
      * @param backlogNanos the delay that the present queues add, which shows in delayNanos only later; 0 rules an overload out
+     * @param isDraining whether the bottleneck's capacity is known to exceed the load
      */
-    void handleSample(long delayNanos, long backlogNanos, boolean isSaturated, long elapsedNanos) {
+    void handleSample(long delayNanos, long backlogNanos, boolean isSaturated, boolean isDraining, long elapsedNanos) {
         long increaseNanos = isOverloaded ? RECOVERY_NANOS : 2 * elapsedNanos;
         congestionNanos =
                 Math.clamp(congestionNanos + (isSaturated ? increaseNanos : -elapsedNanos), 0, RECOVERY_NANOS);
-        saturatedNanos = isCongested() ? saturatedNanos + (isSaturated ? elapsedNanos : 0) : 0;
+        long changeNanos = isSaturated && !isDraining ? elapsedNanos : 0;
+        saturatedNanos = isCongested()
+                ? Math.max(0, saturatedNanos + (delayNanos < TREND_MARGIN_NANOS ? -elapsedNanos : changeNanos))
+                : 0;
         if (isOverloaded) {
             isOverloaded = isCongested();
             standingNanos = 0;
         } else {
             double weightedNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS)
                     * Math.min(1, Math.pow(backlogNanos / SEVERE_DELAY_NANOS, 3));
-            boolean isFalling = delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
+            boolean isFalling = (isDraining && backlogNanos < Timeouts.LEASE_NANOS)
+                    || delayNanos < meanDelayNanos - TREND_MARGIN_NANOS;
             standingNanos = backlogNanos > (isCongested() ? TARGET_DELAY_NANOS : 2 * SEVERE_DELAY_NANOS)
                     ? standingNanos + (isFalling ? 0 : weightedNanos)
                     : 0;
@@ -69,6 +76,23 @@ final class OverloadDetector {
                     && (standingNanos >= MIN_STANDING_NANOS || saturatedNanos >= MAX_SATURATED_NANOS);
         }
         meanDelayNanos += (delayNanos - meanDelayNanos) * elapsedNanos / (TREND_PERIOD_NANOS + elapsedNanos);
+    }
+
+    /**
+     * Handles updates that were delayed on the links after sentWaitNanos at the site, where the oldest has now waited for
+     * backlogWaitNanos. After a stall, the links would be free. On slow links, samples are too rare for {@link #handleSample}.
+     */
+    void handleLinkBacklog(long sentWaitNanos, long backlogWaitNanos) {
+        if (sentWaitNanos >= 2 * SEVERE_DELAY_NANOS
+                && backlogWaitNanos >= Math.min((double) sentWaitNanos, 3 * SEVERE_DELAY_NANOS)) {
+            isOverloaded = true;
+            congestionNanos = RECOVERY_NANOS;
+        }
+    }
+
+    /** Counts elapsedNanos of saturation twice, because a backlog of unknown size may be growing at the clients. */
+    void handleHiddenBacklog(long elapsedNanos) {
+        saturatedNanos += elapsedNanos;
     }
 
     void endOverload() {

@@ -31,6 +31,12 @@ public final class SendQueue {
         return submission == null ? 0 : nowNanos - submission.submitNanos;
     }
 
+    /** Returns the size of the oldest message, or 0 if there is none. */
+    int getFirstMessageBytes() {
+        Submission submission = submissions.peek();
+        return submission == null ? 0 : submission.byteCount;
+    }
+
     boolean isEmpty() {
         return submissions.isEmpty();
     }

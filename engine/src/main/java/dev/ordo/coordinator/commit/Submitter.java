@@ -34,6 +34,12 @@ public final class Submitter {
     /** A window is sent in at least this many payloads, so that it opens gradually. */
     private static final int MIN_BATCHES_PER_WINDOW = 8;
 
+    /** A queued commit is rejected once its remaining time is below this multiple of the last latency. */
+    private static final int LATENCY_MARGIN_FACTOR = 3;
+
+    /** Large transactions get this much however small the window is, within the {@link InFlightLimit}. */
+    private static final int MIN_BULK_WINDOW_BYTES = 128 << 10;
+
     /** What became of a message. */
     public sealed interface Delivery {}
 
@@ -76,6 +82,7 @@ public final class Submitter {
     private final SendQueue controlQueue = new SendQueue();
     private final SendQueue transactionQueue = new SendQueue();
     private final SendQueue bulkQueue = new SendQueue();
+    private final InFlightLimit inFlightLimit;
     private final AtomicLong creditBytes = new AtomicLong(Integer.MAX_VALUE);
     private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
 
@@ -97,8 +104,15 @@ public final class Submitter {
     private long completedBytes;
     private int completedCount;
 
+    /** initialInFlightBytes is the {@link InFlightLimit} while the capacity is unknown. */
     public Submitter(
-            Cluster cluster, Scheduler scheduler, Timeouts timeouts, long batchIntervalNanos, long firstBatchId) {
+            Cluster cluster,
+            Scheduler scheduler,
+            Timeouts timeouts,
+            long batchIntervalNanos,
+            long initialInFlightBytes,
+            long firstBatchId) {
+        this.inFlightLimit = new InFlightLimit(initialInFlightBytes, scheduler.getNanoTime());
         this.cluster = cluster;
         this.scheduler = scheduler;
         this.timeouts = timeouts;
@@ -159,6 +173,21 @@ public final class Submitter {
         scheduleFlush();
     }
 
+    /** Sets the time from sending to publication without a queue on the links, and whether the site refuses excess load. */
+    public void setCongestionState(long baseLatencyNanos, boolean isOverloaded) {
+        inFlightLimit.setCongestionState(baseLatencyNanos, isOverloaded);
+    }
+
+    /** Returns the size in flight from which messages wait at present. Thread-safe. */
+    public long getEffectiveWindowBytes() {
+        return Math.min(windowBytes, inFlightLimit.getLimitBytes());
+    }
+
+    /** Returns the size in flight that {@link TrafficClass#BULK} must not exceed. It would keep the whole limit filled. Thread-safe. */
+    public long getBulkLimitBytes() {
+        return inFlightLimit.getLimitBytes() / 2;
+    }
+
     /** Lets byteCount more of {@link TrafficClass#TRANSACTION} be sent, and at most maxBurstBytes at once. */
     public void grantCredit(long byteCount, long maxBurstBytes) {
         creditBytes.updateAndGet(remainingBytes -> Math.min(remainingBytes + byteCount, maxBurstBytes));
@@ -189,6 +218,7 @@ public final class Submitter {
         }
         Batch batch = removeOldestBatch();
         recordLatency(batch);
+        updateInFlightLimit(scheduler.getNanoTime());
         List<Submission> submissions = batch.submissions();
         for (int index = 0; index < submissions.size(); index++) {
             submissions.get(index).future.complete(new Applied(entry.getSeqno(), entry.getOutcome(index)));
@@ -199,7 +229,13 @@ public final class Submitter {
     public void expireSubmissions(long nowNanos) {
         long minNanos = timeouts.minSubmissionNanos();
         // A message that would probably time out in flight gets a definite answer instead.
-        Predicate<Submission> isTooLate = submission -> submission.deadlineNanos - nowNanos < minNanos;
+        long requiredNanos = Math.max(
+                minNanos,
+                Math.min(
+                        LATENCY_MARGIN_FACTOR * inFlightLimit.getLastDataLatencyNanos(),
+                        timeouts.submissionNanos() / 2));
+        Predicate<Submission> isTooLate =
+                submission -> submission.deadlineNanos - nowNanos < (submission.isCommit ? requiredNanos : minNanos);
         rejectMatching(transactionQueue, minNanos / 2, isTooLate, nowNanos);
         rejectMatching(bulkQueue, minNanos / 2, isTooLate, nowNanos);
         boolean endsEpoch = false;
@@ -214,6 +250,7 @@ public final class Submitter {
             }
         }
         if (endsEpoch) {
+            inFlightLimit.recordTimeout();
             synchronized (this) {
                 epoch++;
                 cluster.endEpoch();
@@ -222,6 +259,7 @@ public final class Submitter {
         while (!pendingBatches.isEmpty() && isAnswered(pendingBatches.element())) {
             removeOldestBatch();
         }
+        updateInFlightLimit(nowNanos);
     }
 
     /** Rejects the commits of {@link TrafficClass#TRANSACTION} that have been queued for waitNanos. */
@@ -250,9 +288,9 @@ public final class Submitter {
         long transactionBytes = transactionQueue.inFlightBytes.get();
         long bulkBytes = bulkQueue.inFlightBytes.get();
         SendQueue queue = null;
-        if (!transactionQueue.isEmpty() && transactionBytes < windowBytes && creditBytes.get() > 0) {
+        if (!transactionQueue.isEmpty() && hasRoom(transactionQueue, transactionBytes) && creditBytes.get() > 0) {
             queue = transactionQueue;
-        } else if (!bulkQueue.isEmpty() && (bulkBytes == 0 || transactionBytes + bulkBytes < windowBytes)) {
+        } else if (!bulkQueue.isEmpty() && hasRoom(bulkQueue, transactionBytes + bulkBytes)) {
             queue = bulkQueue;
         }
         // Checked last, so that no message overtakes an earlier control message.
@@ -260,6 +298,30 @@ public final class Submitter {
             queue = controlQueue;
         }
         return isClosed ? null : queue;
+    }
+
+    /** Returns whether the first message of queue may follow inFlightBytes. A class always has room for one message. */
+    private boolean hasRoom(SendQueue queue, long inFlightBytes) {
+        boolean isBulk = queue.equals(bulkQueue);
+        long limitBytes = isBulk ? getBulkLimitBytes() : inFlightLimit.getLimitBytes();
+        boolean fitsWindow =
+                inFlightBytes < windowBytes || (isBulk && queue.inFlightBytes.get() < MIN_BULK_WINDOW_BYTES);
+        return queue.inFlightBytes.get() == 0
+                || (fitsWindow && inFlightBytes + queue.getFirstMessageBytes() <= limitBytes);
+    }
+
+    private long getInFlightBytes() {
+        return transactionQueue.inFlightBytes.get() + bulkQueue.inFlightBytes.get();
+    }
+
+    private void updateInFlightLimit(long nowNanos) {
+        Batch oldest = pendingBatches.peek();
+        inFlightLimit.updateLimit(
+                oldest == null ? 0 : nowNanos - oldest.sentNanos(),
+                getInFlightBytes(),
+                !transactionQueue.isEmpty() || !bulkQueue.isEmpty(),
+                nowNanos);
+        scheduleFlush();
     }
 
     private synchronized void flush() {
@@ -294,17 +356,20 @@ public final class Submitter {
         }
         long batchId = nextBatchId;
         nextBatchId = batchId + 1;
-        long inFlightBytes = transactionQueue.inFlightBytes.get() + bulkQueue.inFlightBytes.get();
+        long inFlightBytes = getInFlightBytes();
         pendingBatches.add(new Batch(
                 batchId, epoch, lastFlushNanos, waitNanos, transactionBytes, bulkBytes, inFlightBytes, submissions));
         cluster.submit(MessageCodec.encodeBatch(batchId, messages));
     }
 
     private void recordLatency(Batch batch) {
-        minLatencyNanos = Math.min(minLatencyNanos, scheduler.getNanoTime() - batch.sentNanos());
+        long latencyNanos = scheduler.getNanoTime() - batch.sentNanos();
+        long byteCount = batch.transactionBytes() + batch.bulkBytes();
+        inFlightLimit.recordCompletion(byteCount, batch.inFlightBytes(), getInFlightBytes(), latencyNanos);
+        minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
         maxWaitNanos = Math.max(maxWaitNanos, batch.waitNanos());
         maxInFlightBytes = Math.max(maxInFlightBytes, batch.inFlightBytes());
-        completedBytes += batch.transactionBytes() + batch.bulkBytes();
+        completedBytes += byteCount;
         completedCount += batch.submissions().size();
     }
 

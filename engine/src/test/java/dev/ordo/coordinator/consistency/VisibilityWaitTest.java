@@ -25,7 +25,7 @@ class VisibilityWaitTest {
             store,
             progress,
             network,
-            new Submitter(network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1),
+            new Submitter(network, network, Timeouts.deriveFrom(TimeUnit.MILLISECONDS.toNanos(400)), 0, 1, 1),
             new Counters());
 
     @Test
