@@ -186,6 +186,25 @@ class RestoreOrderTest extends ServerFixture {
         assertThat(client.queryRows("SELECT public.get_one()")).containsExactly("1");
     }
 
+    @Test
+    void ownerRestoresDumpedValuesIntoATableThatHasTheExpression() throws IOException {
+        String copy = "COPY public.seats (id, sold) FROM stdin";
+        client.queryRows(
+                "ALTER TABLE seats ALTER sold SET EXPRESSION AS (id + 5) NOT VALID; CREATE ROLE app; GRANT INSERT ON seats TO app");
+        assertThat(client.query(copy)).contains("E:42P10");
+        client.queryRows("SELECT pg_catalog.set_config('search_path', '', false)");
+        assertThat(client.add('Q', copy).copyData("2\t1\n").add('c').readUntilReady())
+                .contains("C:COPY 1");
+        assertThat(client.queryRows("SELECT sold FROM public.seats WHERE id = 2"))
+                .containsExactly("1");
+        assertThat(client.query("SET ROLE app; " + copy)).contains("E:42P10");
+    }
+
+    @Test
+    void cleanRestoreDropsTheTriggerThatStandsForAnExpression() throws IOException {
+        assertThat(client.query("DROP TRIGGER ordo_expression_2 ON seats")).contains("C:DROP TRIGGER");
+    }
+
     private static List<String> listCopiedColumns(WireClient session) throws IOException {
         return session.queryRows(
                 "SELECT attname FROM pg_attribute WHERE attrelid = 'seats'::regclass AND attnum > 0 AND attgenerated = ''");

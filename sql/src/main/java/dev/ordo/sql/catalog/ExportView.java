@@ -4,11 +4,13 @@ import com.google.common.base.Ascii;
 import dev.ordo.sql.ast.DdlStatement.TriggerEvent;
 import dev.ordo.sql.ast.DdlStatement.TriggerTiming;
 import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ public final class ExportView {
     /** The triggers that stand for expressions are numbered from here, in the order of {@link #listGeneratedColumns}. */
     private static final int FIRST_TRIGGER_OID = 2_100_000_000;
 
+    private static final String TRIGGER_NAME_PREFIX = "ordo_expression_";
     private static final String UUID_ALIAS = "uuid_generate_v4";
 
     /** The kinds of client that copy tables. */
@@ -105,6 +108,12 @@ public final class ExportView {
                         .orElse(null);
     }
 
+    /** Returns whether name may be that of a trigger that exists only in a dump, which drops it under {@code --clean}. */
+    public static boolean isExpressionTrigger(ObjectName name) {
+        return name.kind() == ObjectName.Kind.TRIGGER
+                && Objects.requireNonNull(name.memberName()).startsWith(TRIGGER_NAME_PREFIX);
+    }
+
     private static List<GeneratedColumn> listGeneratedColumns(Catalog catalog) {
         return catalog.getObjects(Table.class).stream()
                 .flatMap(table -> table.columns().stream()
@@ -116,7 +125,7 @@ public final class ExportView {
     private static Trigger createTrigger(int oid, Column column) {
         return new Trigger(
                 oid,
-                "ordo_expression_" + column.id(),
+                TRIGGER_NAME_PREFIX + column.id(),
                 TriggerTiming.BEFORE,
                 List.of(TriggerEvent.INSERT, TriggerEvent.UPDATE),
                 List.of(),

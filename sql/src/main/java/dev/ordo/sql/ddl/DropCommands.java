@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Comment;
+import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Role;
@@ -50,7 +51,8 @@ final class DropCommands {
     void drop(DdlStatement.Drop statement) {
         List<Object> objects = new ArrayList<>();
         for (ObjectName name : statement.objects()) {
-            Object object = new ObjectResolver(context).findOwnedObject(name, statement.ifExists());
+            Object object = new ObjectResolver(context)
+                    .findOwnedObject(name, statement.ifExists() || ExportView.isExpressionTrigger(name));
             if (object != null) {
                 checkDroppable(name, object);
                 objects.add(object);

@@ -218,7 +218,8 @@ public final class StatementPlanner {
 
     /** As the other overload, for a table whose storage may differ from the catalog's. */
     public RowInserter openInserter(
-            Table table, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
+            Table definition, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
+        Table table = omitRestoredExpressions(definition, columnNames);
         binder.access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
@@ -231,9 +232,9 @@ public final class StatementPlanner {
                             : binder.coercions.assign(
                                     new Scalar.Slot(column.type().withoutModifier(), index, column.name()), column));
         }
-        TableWriter writer = scope != RowInserter.Scope.OWN_TABLE
+        TableWriter writer = scope != RowInserter.Scope.OWN_TABLE && table.equals(definition)
                 ? binder.environment.getWriter(table)
-                : TableCompiler.compileWriter(binder.environment, table, false);
+                : TableCompiler.compileWriter(binder.environment, table, scope != RowInserter.Scope.OWN_TABLE);
         return new CopyInserter(
                 writer,
                 columns,
@@ -241,5 +242,22 @@ public final class StatementPlanner {
                 binder.callsVolatileRoutine || binder.stableCallCount > 0,
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 execution);
+    }
+
+    /**
+     * Lets a restore, which has an empty search path, store the dumped values of the generated columns among columnNames. That
+     * needs the table's owner, who could also drop their expressions.
+     */
+    private Table omitRestoredExpressions(Table definition, List<String> columnNames) {
+        Table table = definition;
+        if (binder.searchPath.stream().allMatch(String::isEmpty)
+                && binder.access.canActAs(table.header().ownerOid())) {
+            for (Column column : definition.columns()) {
+                if (column.generation() != null && columnNames.contains(column.name())) {
+                    table = table.withColumn(column.withGeneration(null));
+                }
+            }
+        }
+        return table;
     }
 }
