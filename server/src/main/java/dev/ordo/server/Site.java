@@ -121,10 +121,11 @@ final class Site implements Node, SiteMonitor.Source {
                 VolatileWatermark.resolveFile(configuration),
                 logRecovery.vote(),
                 new LogWatermark.Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno())));
-        RunRecord runRecord = lastRun.getRunRecord().provesRollback()
-                ? RunRecord.UNAVAILABLE
-                : volatileWatermark.compareDisk(pastIncarnations, Files.getOwner(directory.getVoteFile()));
-        recoveredLog.setRunRecord(runRecord == RunRecord.UNAVAILABLE ? lastRun.getRunRecord() : runRecord);
+        RunRecord runRecord = volatileWatermark.compareDisk(pastIncarnations, Files.getOwner(directory.getVoteFile()));
+        recoveredLog.setRunRecord(
+                runRecord == RunRecord.UNAVAILABLE || lastRun.getRunRecord().provesRollback()
+                        ? lastRun.getRunRecord()
+                        : runRecord);
 
         new AppliedEntryFile(directory.getPath())
                 .recordMarks(LogWatermark.readMarks(directory.getWatermarkDirectory()));

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * image. It is updated before a write is reported as durable, so the next start in the same boot knows whether the disk has
  * lost a promise. Thread-safe.
  *
- * <p>Layout, 64 bits each: the incarnation, the vote's view and candidate, and the position's view and seqno.
+ * <p>Layout, 64 bits each: the incarnation, the vote's view and candidate, and the position's view and seqno. A further
+ * byte records a proven loss, because a later view on the disk would hide it from the next start.
  */
 final class VolatileWatermark implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(VolatileWatermark.class);
@@ -72,12 +73,16 @@ final class VolatileWatermark implements Closeable {
             long recordedIncarnation = content.getLong();
             Vote recordedVote = new Vote(content.getLong(), (int) content.getLong(), false);
             Position recordedPosition = new Position(content.getLong(), content.getLong());
-            if (vote.precedes(recordedVote) || recordedPosition.isMissingFrom(vote, position)) {
+            boolean isLossRecorded = content.hasRemaining();
+            if (isLossRecorded || vote.precedes(recordedVote) || recordedPosition.isMissingFrom(vote, position)) {
                 LOGGER.warn(
                         "The disk has lost writes, so this site waits for all voters. If they are lost, run `ordo site recover-majority`: the log ends at {}, and has held {}",
                         position,
                         recordedPosition);
                 runRecord = RunRecord.LATER_WRITE;
+                if (!isLossRecorded) {
+                    Files.write(file, new byte[] {1}, StandardOpenOption.APPEND);
+                }
             } else if (!pastIncarnations.isEmpty()
                     && pastIncarnations.getLast() == recordedIncarnation
                     && isYoungerThan(file, MAX_TRUSTED_AGE)) {
@@ -111,6 +116,9 @@ final class VolatileWatermark implements Closeable {
         vote = durableVote;
         if (vote.isSuspect()) {
             deleteOwnFile();
+            if (runRecord == RunRecord.LATER_WRITE) {
+                Files.deleteIfExists(file); // The vote is the evidence now.
+            }
         }
         writeFile();
     }

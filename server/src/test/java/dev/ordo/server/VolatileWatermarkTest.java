@@ -68,6 +68,14 @@ class VolatileWatermarkTest {
     }
 
     @Test
+    void keepsEvidenceAfterSiteHasSeenLaterView() throws IOException {
+        Position revertedPosition = new Position(3, 40);
+        assertThat(startRun(VOTE, revertedPosition, INCARNATION)).isEqualTo(RunRecord.LATER_WRITE);
+        assertThat(startRun(new Vote(4, 0, false), revertedPosition, INCARNATION + 2))
+                .isEqualTo(RunRecord.LATER_WRITE);
+    }
+
+    @Test
     void distrustsOldFile() throws IOException {
         Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofHours(1))));
         assertThat(startRun(VOTE, POSITION, INCARNATION)).isEqualTo(RunRecord.UNAVAILABLE);
