@@ -200,3 +200,5 @@ select * from (select id, run_job(id) from (select id from jobs order by id limi
 -- A division stays behind its guard.
 create function is_nonzero(n integer) returns boolean language sql as 'select n <> 0'
 select id from jobs where is_nonzero(kind) and priority / kind > 10 and priority % kind = 0 order by id
+select id from jobs where is_nonzero(kind) and (2 - kind) * 2000000000 > 0 order by id
+select count(*) from (values ('1'::jsonb), ('{"a": 1}')) v (d) where take() > 0 and jsonb_typeof(d) = 'object' and d - 'a' = '{}'

@@ -13,6 +13,7 @@ import dev.ordo.sql.executor.Subquery;
 import dev.ordo.sql.function.Volatility;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +28,7 @@ final class EvaluationOrder {
     private static final Set<String> SESSION_STATE_FUNCTIONS =
             Set.of("nextval", "currval", "lastval", "setval", "current_setting", "set_config");
 
-    /** Unlike a division or a cast from text, these accept every value, apart from an overflow. */
+    /** Unlike a division or a cast from text, these seldom need a guard. */
     private static final Set<String> CHEAP_FUNCTIONS = Set.of(
             "= <> < <= > >= + - * || ~~ !~~ ~~* !~~* -> ->> @> <@ && ? lower upper length date_trunc".split(" ", -1));
 
@@ -60,15 +61,43 @@ final class EvaluationOrder {
                         .dropWhile(conjunct -> !hasSideEffects(conjunct))
                         .anyMatch(EvaluationOrder::hasDivision)
                 && !binder.usesOldBehavior("a division after a condition with side effects");
-        boolean isMisordered = binder.volatileCount > 0
-                && conjuncts.stream()
-                        .dropWhile(conjunct -> !hasSideEffects(conjunct))
-                        .anyMatch(EvaluationOrder::isCheap);
-        return isMisordered && !binder.usesOldBehavior("a condition with side effects before a cheaper one")
-                ? conjuncts.stream()
-                        .sorted(Comparator.comparing(conjunct -> !isCheap(conjunct)))
-                        .toList()
-                : conjuncts;
+        if (binder.volatileCount == 0) {
+            return conjuncts;
+        }
+
+        List<Scalar> ordered = new ArrayList<>();
+        List<Scalar> postponed = new ArrayList<>();
+        boolean followsGuard = false;
+        for (Scalar conjunct : conjuncts) {
+            if (postponed.isEmpty()
+                    ? !hasSideEffects(conjunct)
+                    : isCheap(conjunct) && (!followsGuard || cannotFail(conjunct))) {
+                ordered.add(conjunct);
+            } else {
+                postponed.add(conjunct);
+                // PostgreSQL may keep these first too. It inlines SQL functions.
+                followsGuard |= !hasSideEffects(conjunct) || callsSqlRoutine(conjunct);
+            }
+        }
+        ordered.addAll(postponed);
+        return ordered.equals(conjuncts) || binder.usesOldBehavior("a condition with side effects before a cheaper one")
+                ? conjuncts
+                : ordered;
+    }
+
+    private static boolean callsSqlRoutine(Scalar value) {
+        return (value instanceof Call call
+                        && call.getFunction().body() instanceof RoutineBody body
+                        && body.routine().language() == Routine.Language.SQL)
+                || value.getOperands().stream().anyMatch(EvaluationOrder::callsSqlRoutine);
+    }
+
+    /** Returns whether value, which {@link #isCheap}, only tests columns and computes nothing from them. */
+    private static boolean cannotFail(Scalar value) {
+        return value instanceof Scalar.Slot
+                || value.getSlots().isEmpty()
+                || (value.getType().isSameAs(Types.BOOL)
+                        && value.getOperands().stream().allMatch(EvaluationOrder::cannotFail));
     }
 
     /** Makes an aggregate's volatile key read the value of the equal element of arguments, which it replaces. */
