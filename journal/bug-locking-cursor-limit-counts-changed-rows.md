@@ -14,6 +14,7 @@ filters between the sort and the limit, so changes between two fetches do not co
 `LockableRows` finds the locked rows of views and subqueries, which were never skipped. A locking clause in a subquery or WITH query
 has the same effect if that is [the only FROM item](bug-locked-with-query-loses-cursor-rows.md).
 
-Cost: its transaction is not replayed, and its sort keeps all rows.
+Cost: its transaction is not replayed, and its sort keeps all rows. So `fetchval` of a locking subquery with several rows now gets
+40001 on a hot row, as that of a plain locking query does. `LIMIT 1` avoids that.
 
 Test: `LockingCursorTest`.

@@ -64,10 +64,20 @@ class LockingCursorTest extends ServerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"WHERE EXISTS (SELECT FROM third WHERE third.sold = s.sold)", "JOIN third USING (sold)"})
+    @ValueSource(
+            strings = {
+                "WHERE EXISTS (SELECT FROM third WHERE third.sold = s.sold)",
+                "WHERE sold IN (SELECT sold FROM third) ORDER BY id",
+                "WHERE sold = (SELECT sold FROM third WHERE third.id + s.id > 0)"
+            })
     void lockingWithQueryKeepsTheRowsThatItHasReturned(String clause) throws IOException {
         fetchAroundDeletion("WITH third AS (SELECT * FROM seats WHERE id = 3 FOR UPDATE) SELECT s.id FROM seats s "
                 + clause + " FOR UPDATE OF s");
+    }
+
+    @Test
+    void orderByCannotNameTheHiddenColumn() throws IOException {
+        fetchAroundDeletion("SELECT id AS versions FROM seats ORDER BY versions FOR UPDATE");
     }
 
     @Test

@@ -149,7 +149,7 @@ final class SelectBinder {
         }
         RowVersions versions = new RowVersions(keys);
         if (isOutermost) {
-            targets.add(new NamedValue("versions", versions));
+            targets.add(new NamedValue("", versions)); // No ORDER BY can name it.
         }
         return keys.isEmpty() ? null : new RowsUnchanged(versions);
     }
