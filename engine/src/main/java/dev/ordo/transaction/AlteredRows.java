@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.TableLayout;
@@ -10,23 +11,38 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The net changes of a published table whose definition, but not its storage, a transaction changes. */
 final class AlteredRows {
     private AlteredRows() {}
 
-    /** Returns the net writes to the rows of table in the order of the stream, or none if key order will do. */
-    static List<Write> orderWrites(
+    /**
+     * Returns the net writes to the rows of table in the order of the stream, none if key order will do, or null if the stream
+     * needs all its writes in their original order.
+     */
+    static @Nullable List<Write> orderWrites(
             RecordingTransaction transaction, Table oldTable, Table table, List<Publication> publications) {
+        List<Write> writes = ReferencingTables.listWrites(transaction, table.storageId());
+        if (writes.isEmpty()) {
+            return List.of();
+        }
+        boolean acceptsIntermediateRows = !addsConstraint(oldTable, table);
+        if (acceptsIntermediateRows
+                && UpdateOrder.listUniqueIndexes(oldTable).stream()
+                        .anyMatch(index -> table.findMember(index.oid()) == null)) {
+            return null;
+        }
         UpdateOrder order = new UpdateOrder(transaction, oldTable, table);
         if (!order.hasUniqueIndexes()) {
             return List.of();
         }
         Map<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
-        ReferencingTables.listWrites(transaction, table.storageId())
-                .forEach(write -> writesByKey.put(write.key(), write));
+        writes.forEach(write -> writesByKey.put(write.key(), write));
         TableLayout layout = new TableLayout(table);
         List<Write> deletions = new ArrayList<>();
         List<Write> insertions = new ArrayList<>();
@@ -47,6 +63,9 @@ final class AlteredRows {
             }
         }
         List<Write> updates = order.removeAcyclicUpdates();
+        if (acceptsIntermediateRows && !order.listCyclicUpdates().isEmpty()) {
+            return null;
+        }
         for (Write write : order.listCyclicUpdates()) {
             if (UpdateOrder.canSplitUpdates(publications)) {
                 deletions.add(new Write(write.key(), null, null));
@@ -54,5 +73,21 @@ final class AlteredRows {
             insertions.add(write);
         }
         return Stream.of(deletions, updates, insertions).flatMap(List::stream).toList();
+    }
+
+    /** Returns whether a row that was valid in oldTable may violate table. */
+    private static boolean addsConstraint(Table oldTable, Table table) {
+        Set<Integer> oldNullableIds = oldTable.columns().stream()
+                .filter(column -> !column.notNull())
+                .map(Column::id)
+                .collect(Collectors.toSet());
+        Set<Integer> oldIds = oldTable.columns().stream().map(Column::id).collect(Collectors.toSet());
+        return Stream.concat(table.checks().stream(), UpdateOrder.listUniqueIndexes(table).stream())
+                        .anyMatch(member -> oldTable.findMember(member.oid()) == null)
+                || table.columns().stream()
+                        .filter(Column::notNull)
+                        .anyMatch(column -> oldIds.contains(column.id())
+                                ? oldNullableIds.contains(column.id())
+                                : column.missingValue() == null);
     }
 }

@@ -63,11 +63,14 @@ final class PublishedWrites {
             if (oldCatalog.findObject(table.oid()) instanceof Table oldTable) {
                 if (!CapturedTables.isReplaced(oldTable, table)) {
                     // The intermediate rows of an altered table need not satisfy its final definition.
-                    if (oldTable.equals(table)) {
+                    List<Write> netWrites = oldTable.equals(table)
+                            ? null
+                            : AlteredRows.orderWrites(
+                                    transaction, oldTable, table, Publication.listByTable(newCatalog, table.oid()));
+                    if (netWrites == null) {
                         transaction.orderedStorageIds.add(table.storageId());
                     } else {
-                        transaction.orderedWrites.addAll(AlteredRows.orderWrites(
-                                transaction, oldTable, table, Publication.listByTable(newCatalog, table.oid())));
+                        transaction.orderedWrites.addAll(netWrites);
                     }
                 } else if (oldTable.storageId() != table.storageId()) {
                     markRewrite(oldTable, table);

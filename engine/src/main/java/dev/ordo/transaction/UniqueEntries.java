@@ -38,7 +38,7 @@ final class UniqueEntries {
 
     private void addEntry(Index index, byte[] key, byte @Nullable [] value) {
         if (value != null) {
-            Hasher hasher = Hashing.murmur3_128().newHasher().putInt(index.oid());
+            Hasher hasher = Hashing.murmur3_128().newHasher().putUnencodedChars(index.name());
             hashesByRowKey.put(
                     IndexLayout.decodeRowKey(tablePrefix, key, value),
                     hasher.putBytes(key, indexPrefix.length, key.length - indexPrefix.length)

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +41,24 @@ final class UpdateOrder {
         }
     }
 
-    private final List<List<Integer>> uniqueColumnIds;
-    private final List<UniqueEntries> oldEntries = new ArrayList<>();
-    private final List<UniqueEntries> newEntries = new ArrayList<>();
+    /**
+     * A secondary unique index.
+     *
+     * @param columnIds the columns that stand for its key, or null if its entries do
+     * @param oldEntries null, as newEntries is, if every row counts as having an entry
+     */
+    private record UniqueKey(
+            @Nullable List<Integer> columnIds,
+            @Nullable UniqueEntries oldEntries,
+            @Nullable UniqueEntries newEntries) {
+        long hashRow(Table version, byte[] rowKey, @Nullable Object[] row, boolean isOld) {
+            UniqueEntries entries = isOld ? oldEntries : newEntries;
+            long entryHash = entries == null ? 1 : entries.getHash(rowKey);
+            return entryHash == 0 || columnIds == null ? entryHash : hashValues(version, columnIds, row);
+        }
+    }
+
+    private final List<UniqueKey> uniqueKeys = new ArrayList<>();
     private final Set<Update> updates = new LinkedHashSet<>();
 
     /** oldTable is table as the transaction found it. */
@@ -52,27 +66,40 @@ final class UpdateOrder {
         // Without a rewrite, the old rows are read with the new definition.
         Set<Integer> oldColumnIds = (oldTable.storageId() == table.storageId() ? table : oldTable)
                 .columns().stream().map(Column::id).collect(Collectors.toSet());
-        List<Index> indexes = table.indexes().stream()
+        KeyValueTransaction committedState = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
+        for (Index index : listUniqueIndexes(table)) {
+            List<Integer> columnIds = index.keys().stream()
+                    .flatMap(key -> listInputColumnIds(table, key))
+                    .toList();
+            Index oldIndex = listUniqueIndexes(oldTable).stream()
+                    .filter(candidate ->
+                            candidate.oid() == index.oid() || candidate.name().equals(index.name()))
+                    .findFirst()
+                    .orElse(null);
+            if (!oldColumnIds.containsAll(columnIds)) {
+                continue;
+            }
+            if (oldIndex == null || index.getExpressions().isEmpty()) {
+                uniqueKeys.add(new UniqueKey(columnIds, null, null));
+                continue;
+            }
+            List<byte[]> entryKeys = oldIndex.storageId() != index.storageId()
+                    ? null
+                    : ReferencingTables.listWrites(transaction, index.storageId()).stream()
+                            .map(Write::key)
+                            .toList();
+            uniqueKeys.add(new UniqueKey(
+                    index.getColumnIds().contains(0) ? null : columnIds,
+                    new UniqueEntries(committedState, oldTable, oldIndex.withName(index.name()), entryKeys),
+                    new UniqueEntries(transaction, table, index, entryKeys)));
+        }
+    }
+
+    /** Returns the secondary indexes of table that a subscriber checks at each row. */
+    static List<Index> listUniqueIndexes(Table table) {
+        return table.indexes().stream()
                 .filter(index -> index.isUnique() && !table.isClustered(index) && !index.isDeferrable())
                 .toList();
-        this.uniqueColumnIds = indexes.stream()
-                .map(index -> index.keys().stream()
-                        .flatMap(key -> listInputColumnIds(table, key))
-                        .toList())
-                .filter(oldColumnIds::containsAll)
-                .toList();
-        KeyValueTransaction committedState = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
-        for (Index index : indexes) {
-            if (!index.getExpressions().isEmpty() && oldTable.findMember(index.oid()) instanceof Index oldIndex) {
-                List<byte[]> entryKeys = oldIndex.storageId() != index.storageId()
-                        ? null
-                        : ReferencingTables.listWrites(transaction, index.storageId()).stream()
-                                .map(Write::key)
-                                .toList();
-                oldEntries.add(new UniqueEntries(committedState, oldTable, oldIndex, entryKeys));
-                newEntries.add(new UniqueEntries(transaction, table, index, entryKeys));
-            }
-        }
     }
 
     private static Stream<Integer> listInputColumnIds(Table table, Index.Key key) {
@@ -85,14 +112,13 @@ final class UpdateOrder {
     }
 
     boolean hasUniqueIndexes() {
-        return !uniqueColumnIds.isEmpty();
+        return !uniqueKeys.isEmpty();
     }
 
     /** Returns the hashes of what the old or new row at key holds in the secondary unique indexes, with 0 for nothing. */
     long[] hashUniqueValues(Table version, byte[] key, @Nullable Object[] row, boolean isOld) {
-        return LongStream.concat(
-                        uniqueColumnIds.stream().mapToLong(columnIds -> hashValues(version, columnIds, row)),
-                        (isOld ? oldEntries : newEntries).stream().mapToLong(entries -> entries.getHash(key)))
+        return uniqueKeys.stream()
+                .mapToLong(unique -> unique.hashRow(version, key, row, isOld))
                 .toArray();
     }
 

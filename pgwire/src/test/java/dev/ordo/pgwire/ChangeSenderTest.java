@@ -255,7 +255,7 @@ class ChangeSenderTest extends ServerFixture {
                 "ALTER TABLE seats ADD UNIQUE (sold)", "INSERT INTO seats VALUES (2, 1), (3, 2), (4, 7), (5, 8)", """
                 DELETE FROM seats WHERE id = 3; UPDATE seats SET sold = 2 WHERE id = 2; UPDATE seats SET sold = 1 WHERE id = 1;
                 UPDATE seats SET sold = -sold WHERE id > 3; UPDATE seats SET sold = sold + 15 WHERE id > 3;
-                INSERT INTO seats VALUES (0, 0); ALTER TABLE seats ADD class int""");
+                INSERT INTO seats VALUES (0, 0); ALTER TABLE seats ADD CHECK (sold >= 0)""");
         startStream("sales");
         readTransaction();
         assertThat(readTransaction()).containsExactly("D 3", "D 4", "D 5", "U 2 2", "U 1 1", "I 0 0", "I 4 8", "I 5 7");
@@ -273,6 +273,32 @@ class ChangeSenderTest extends ServerFixture {
         startStream("sales");
         readTransaction();
         assertThat(readTransaction()).containsExactly("U 2 9", "U 1 -5 9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER TABLE seats ALTER sold SET DEFAULT 0", "DROP INDEX by_sold"})
+    void swapKeepsItsIntermediateRowsIfNoConstraintIsAdded(String ddl) throws IOException {
+        runTransactions(
+                "CREATE UNIQUE INDEX by_sold ON seats (sold); ALTER PUBLICATION sales SET (publish = 'update')",
+                "INSERT INTO seats VALUES (2, 1)",
+                "UPDATE seats SET sold = sold + 10; UPDATE seats SET sold = 11 - sold; " + ddl);
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("U 1 10", "U 2 11", "U 1 1", "U 2 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE seats ALTER coach TYPE numeric",
+                "DROP INDEX by_coach; CREATE UNIQUE INDEX by_coach ON seats (coach) WHERE sold > 0"
+            })
+    void netChangesSatisfyAPartialIndexThatIsBuiltAgain(String ddl) throws IOException {
+        runTransactions(
+                "ALTER TABLE seats ADD coach int DEFAULT 9; CREATE UNIQUE INDEX by_coach ON seats (coach) WHERE sold > 0",
+                "ALTER PUBLICATION sales SET (publish = 'update'); INSERT INTO seats VALUES (2, 1)",
+                "UPDATE seats SET sold = 0 WHERE id = 2; UPDATE seats SET sold = 1 WHERE id = 1; " + ddl);
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("U 2 0 9", "U 1 1 9");
     }
 
     private void createReferencingRow() throws IOException {
