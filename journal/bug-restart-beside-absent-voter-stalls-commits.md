@@ -1,6 +1,6 @@
 # A restart beside an absent voter stops commits for 10 s
 
-Status: fixed, unless the machine restarts too
+Status: open after a boot; fixed for a restart of the process
 
 Found by the independent test of the core's fixes, as a cost of [an earlier fix](bug-rolled-back-site-skips-the-wait.md).
 
@@ -16,4 +16,4 @@ because a volume can be reverted without a boot. So the wait stays after a boot.
 
 Cost: one write to memory for each sync. A memory snapshot that was taken while the site was stopped has the file too; restored within those 5 minutes by its clock, it skips the wait.
 
-Test: `VolatileWatermarkTest.restartedSiteDoesNotWaitForAbsentVoter`.
+Test: `VolatileWatermarkTest.restartedSiteDoesNotWaitForAbsentVoter`. `UndetectableFaultTest.resumesPromptlyAfterRebootBesideAbsentVoter` is expected to fail.

@@ -27,7 +27,7 @@ class BridgeScenarioTest {
 
     /** The relayed load takes two thirds of the bridge's time. */
     @ParameterizedTest
-    @CsvSource({"0, 0, 1000", "200, 300, 3000", "400, 500, 3000"})
+    @CsvSource({"0, 0, 1000", "200, 300, 3000", "400, 500, 3000", "3000, 800, 3000"})
     void commitsAcrossSlowBridge(long pauseStartMillis, long pauseMillis, long maxLatencyMillis) {
         bridge.receiveNanosPerByte = 150;
         Runnable fault = () -> {

@@ -2,6 +2,7 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -253,20 +254,23 @@ class PartitionScenarioTest {
     void commitsAtEverySiteOfChain(int siteCount, long seed, long maxDiscoveryMillis) {
         Scenario scenario = Scenario.start(seed, ClusterOptions.createDefault(siteCount));
         int[] siteIds = scenario.getRunningSiteIds();
-        List<Integer> chain = new ArrayList<>(Ints.asList(siteIds));
-        Collections.shuffle(chain, scenario.loop.random);
-        Runnable fault = () -> {
-            chain.forEach(scenario.network::isolate);
-            for (int index = 1; index < siteCount; index++) {
-                scenario.network.restore(chain.get(index - 1), chain.get(index));
-            }
-        };
+        Runnable fault = createChainFault(scenario);
         assertThat(scenario.measureWorstLatencyMillis(fault, 8 * SECOND, siteIds))
                 .isLessThan(maxDiscoveryMillis);
         assertThat(scenario.measureWorstLatencyMillis(() -> {}, 4 * SECOND, siteIds))
                 .isLessThan(1000);
         assertThat(scenario.measureWorstLatencyMillis(scenario.network::restoreAll, 3 * SECOND, siteIds))
                 .isLessThan(P4_BOUND_MILLIS);
+    }
+
+    @Test
+    void findsRoutesOfLongChainWithinBound() {
+        Scenario scenario = Scenario.start(5, ClusterOptions.createDefault(9));
+        long discoveryMillis = scenario.measureWorstLatencyMillis(
+                createChainFault(scenario), 8 * SECOND, scenario.getRunningSiteIds());
+        assertStillFails(
+                "discoveryMillis",
+                () -> assertThat(discoveryMillis).as("discoveryMillis").isLessThan(P4_BOUND_MILLIS));
     }
 
     @Test
@@ -279,6 +283,17 @@ class PartitionScenarioTest {
         scenario.cluster.crash(1, 0);
         scenario.loop.runFor(SECOND);
         assertThat(scenario.getStatus(3).hearsWorkingMajority()).isFalse();
+    }
+
+    private static Runnable createChainFault(Scenario scenario) {
+        List<Integer> chain = new ArrayList<>(Ints.asList(scenario.getRunningSiteIds()));
+        Collections.shuffle(chain, scenario.loop.random);
+        return () -> {
+            chain.forEach(scenario.network::isolate);
+            for (int index = 1; index < chain.size(); index++) {
+                scenario.network.restore(chain.get(index - 1), chain.get(index));
+            }
+        };
     }
 
     private static void connectOnlyThrough(Scenario scenario, int hubId) {

@@ -2,11 +2,12 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.SECOND;
 import static dev.ordo.sql.ExpectedFailure.assertStillFails;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs in which a second history forms, because no connected site has evidence of the first. */
+/** Open bugs in which a second history forms, because no connected site has evidence of the first, or a site waits for such evidence. */
 class UndetectableFaultTest {
     @Test
     void keepsOneOrderAfterRollbackWithoutWitness() {
@@ -15,6 +16,17 @@ class UndetectableFaultTest {
         AbsentVoterScenarioTest.rollBackSite2(scenario);
         scenario.cluster.start(2);
         assertStillFails("SequencerCompleteness", () -> scenario.loop.runFor(20 * SECOND));
+    }
+
+    @Test
+    void resumesPromptlyAfterRebootBesideAbsentVoter() {
+        Scenario scenario = Scenario.start(3);
+        scenario.cluster.crash(3, 0);
+        scenario.loop.runFor(SECOND);
+        scenario.cluster.crash(2, 0);
+        long stallMillis = scenario.measureWorstLatencyMillis(() -> scenario.cluster.start(2), 15 * SECOND, 1);
+        assertStillFails(
+                "stallMillis", () -> assertThat(stallMillis).as("stallMillis").isLessThan(3000));
     }
 
     @Test
