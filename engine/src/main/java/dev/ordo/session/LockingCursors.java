@@ -48,6 +48,7 @@ final class LockingCursors {
     /** Returns whether query has a locking clause, and may have rows left after maxRowCount. */
     static boolean mayExceedRowCount(PreparedSql query, long maxRowCount) {
         return maxRowCount != Long.MAX_VALUE
+                && !query.isSingleRow()
                 && hasLockingClause(query)
                 && !(((Query) query.getStatement()).limit() instanceof Expression.IntegerLiteral(long limit)
                         && limit <= maxRowCount);

@@ -598,6 +598,7 @@ final class OriginContext implements ExecutionContext {
             return false;
         }
         if (connection.rangeReservations.tryClaimValues(committed, valueCount)) {
+            recording.privateSequences.recordClaim(sequence.oid());
             return true;
         }
         throw new StatementAbort(

@@ -20,11 +20,14 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,9 @@ final class PrivateSequences {
     private final Map<Integer, RangeSet<Integer>> setvalGenerationsByOid = new HashMap<>();
 
     private final Map<Integer, Runnable> creationUndosByOid = new HashMap<>();
+    /** By the key of each counter from which a range is claimed: its read, which matters only if the counter is then written. */
+    private final Map<ByteBuffer, Optional<Read>> deferredCounterReads = new HashMap<>();
+
     private final Map<Integer, Long> drawCountsByOid = new HashMap<>();
 
     PrivateSequences(SiteServices site, RecordingTransaction transaction) {
@@ -104,6 +110,24 @@ final class PrivateSequences {
     boolean continuesCounter(Sequence sequence, Sequence committed) {
         return (sequence.generation() == committed.generation() || differsOnlyBySetval(committed, sequence))
                 && !transaction.isWritten(CatalogKeys.encodeCounterKey(sequence.oid()));
+    }
+
+    void recordClaim(int oid) {
+        deferredCounterReads.putIfAbsent(ByteBuffer.wrap(CatalogKeys.encodeCounterKey(oid)), Optional.empty());
+    }
+
+    boolean tryDeferCounterRead(Read.Kind kind, byte[] key) {
+        return !deferredCounterReads.isEmpty()
+                && deferredCounterReads.replace(ByteBuffer.wrap(key), Optional.of(Read.ofKey(kind, key))) != null;
+    }
+
+    @Nullable
+    Read takeDeferredCounterRead(byte[] writtenKey) {
+        return deferredCounterReads.isEmpty()
+                ? null
+                : Objects.requireNonNullElse(
+                                deferredCounterReads.remove(ByteBuffer.wrap(writtenKey)), Optional.<Read>empty())
+                        .orElse(null);
     }
 
     void recordSetval(Sequence sequence) {

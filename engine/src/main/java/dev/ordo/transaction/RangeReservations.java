@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.type.ValueContext;
+import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.storage.ReadMode;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class RangeReservations {
     private record Usage(long lastValue, long valueCount) {}
 
     /** Consecutive values that only this connection draws, so that the next attempt of its statement succeeds. */
-    private record OwnBlock(int generation, long nextValue, long valueCount) {}
+    private record OwnBlock(Sequence sequence, long nextValue, long valueCount, long replacedValue) {}
 
     private final SiteServices site;
     private final Map<Integer, Usage> usagesByOid = new HashMap<>();
@@ -57,15 +58,18 @@ final class RangeReservations {
     @Nullable
     Long takeOwnValues(Sequence sequence, long valueCount) {
         OwnBlock block = blocksByOid.remove(sequence.oid());
-        if (block == null || block.generation() != sequence.generation() || block.valueCount() < valueCount) {
+        if (block == null
+                || block.sequence().generation() != sequence.generation()
+                || block.valueCount() < valueCount) {
             return null;
         }
         blocksByOid.put(
                 sequence.oid(),
                 new OwnBlock(
-                        block.generation(),
+                        sequence,
                         block.nextValue() + valueCount * sequence.increment(),
-                        block.valueCount() - valueCount));
+                        block.valueCount() - valueCount,
+                        block.replacedValue()));
         return block.nextValue();
     }
 
@@ -78,6 +82,12 @@ final class RangeReservations {
         Usage usage = usagesByOid.get(sequence.oid());
         if (usage == null || sequence.isCyclic() || !sequence.isInRange(counter.lastValue())) {
             return null;
+        }
+        OwnBlock block = blocksByOid.get(sequence.oid());
+        if (block != null
+                && !sequence.isBefore(counter.lastValue(), block.replacedValue())
+                && sequence.isBefore(counter.lastValue(), usage.lastValue())) {
+            return 0; // Only the restart has moved the draw past this constant.
         }
         long distance = LongMath.saturatedSubtract(counter.lastValue(), usage.lastValue());
         long count = distance / sequence.increment() - (counter.isCalled() ? 0 : 1);
@@ -93,7 +103,11 @@ final class RangeReservations {
         Usage usage = requireNonNull(usagesByOid.get(sequence.oid()));
         boolean isClaimed = blocksByOid.containsKey(sequence.oid())
                 ? takeOwnValues(sequence, valueCount) != null
-                : site.sequences.tryClaimValues(sequence, usage.lastValue(), valueCount);
+                : site.sequences.tryClaimValues(
+                        sequence,
+                        usage.lastValue(),
+                        valueCount,
+                        () -> SequenceRecall.readLatestCounter(site, sequence).lastValue());
         if (isClaimed) {
             recordUsage(sequence.oid(), usage.lastValue() + valueCount * sequence.increment(), valueCount);
             claimedOids.add(sequence.oid());
@@ -101,9 +115,21 @@ final class RangeReservations {
             long neededCount = (usage.valueCount() + valueCount) * (claimedOids.contains(sequence.oid()) ? 2 : 1);
             Outcome.Block block = site.sequences.reserveValues(sequence, Ints.saturatedCast(neededCount));
             blocksByOid.put(
-                    sequence.oid(), new OwnBlock(sequence.generation(), block.firstValue(), block.valueCount()));
+                    sequence.oid(), new OwnBlock(sequence, block.firstValue(), block.valueCount(), usage.lastValue()));
         }
         return isClaimed;
+    }
+
+    private void returnOwnValues(int oid) {
+        OwnBlock block = blocksByOid.remove(oid);
+        if (block != null && block.valueCount() > 0) {
+            long lastValue = block.nextValue()
+                    + (block.valueCount() - 1) * block.sequence().increment();
+            site.submitter
+                    .submit(new Message.ReturnSequenceValues(
+                            oid, block.sequence().generation(), block.nextValue(), lastValue))
+                    .join();
+        }
     }
 
     /** Returns the site's values after the claimed ones, which the commit would discard, and lets transaction see that counter. */
@@ -113,6 +139,7 @@ final class RangeReservations {
         }
         for (int oid : claimedOids) {
             if (!transaction.privateSequences.usesCounter(oid)) {
+                returnOwnValues(oid);
                 site.sequences.returnValues(oid).join();
             }
         }

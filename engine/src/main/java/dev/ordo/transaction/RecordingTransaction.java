@@ -596,6 +596,9 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRead(Read.Kind kind, byte[] key) {
         hasReadRows |= key[0] != CATALOG_PREFIX;
+        if (key[0] == CATALOG_PREFIX && privateSequences.tryDeferCounterRead(kind, key)) {
+            return;
+        }
         checkUnchangedAtGrant(kind, key);
         if (isRecording) {
             addRead(Read.ofKey(kind, key).truncateKeys());
@@ -681,6 +684,10 @@ final class RecordingTransaction extends BufferedTransaction {
             throw site.memory.createExhaustedError();
         }
         hasStructuralWrites |= write.isStructural();
+        Read counterRead = privateSequences.takeDeferredCounterRead(write.key());
+        if (counterRead != null) {
+            addRead(counterRead);
+        }
     }
 
     private void addRead(Read read) {

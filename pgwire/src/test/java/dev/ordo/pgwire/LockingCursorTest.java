@@ -81,6 +81,19 @@ class LockingCursorTest extends ServerFixture {
     }
 
     @Test
+    void rowLimitKeepsAQueryOfOneRowReplayable() throws IOException {
+        client.pipeline("BEGIN")
+                .parse("", "SELECT sell_seat(id) FROM seats WHERE id = 1 FOR UPDATE")
+                .bind("", "")
+                .execute("", 1)
+                .sync();
+        otherClient.queryRows("SELECT sell_seat(1)");
+
+        assertThat(client.queryRows("COMMIT; SELECT sold FROM seats WHERE id = 1"))
+                .containsExactly("2");
+    }
+
+    @Test
     void rowsOfAWithQueryAreNotLocked() throws IOException {
         fetchAroundDeletion(
                 "WITH third AS (SELECT id FROM seats WHERE id = 3) SELECT s.id FROM seats s, third ORDER BY s.id FOR UPDATE");

@@ -106,6 +106,29 @@ class SequenceCounterTest extends ServerFixture {
     }
 
     @Test
+    void blockCommitsAfterARangeAReadOfTheCounterAndADraw() throws IOException {
+        assertThat(client.queryRows(
+                        "BEGIN; SELECT setval('tickets', nextval('tickets') + 9); SELECT last_value FROM tickets; "
+                                + NEXT + "; COMMIT"))
+                .containsExactly("11", "11", "12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 1000})
+    void constantSetvalAfterAnOvertakenDrawRepeatsNoValue(int target) throws IOException {
+        otherClient.queryRows("SELECT pg_advisory_lock(1)");
+        client.add('Q', "SELECT nextval('tickets'), pg_advisory_xact_lock(1), setval('tickets', " + target + ")")
+                .send();
+        await().until(() -> !otherClient
+                .queryRows("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+                .isEmpty());
+        otherClient.queryRows(NEXT + "; SELECT pg_advisory_unlock(1)");
+
+        assertThat(client.readUntilReady()).contains("D:33||" + target);
+        assertThat(client.queryRows(NEXT)).containsExactly(Integer.toString(Math.max(33, target) + 1));
+    }
+
+    @Test
     void overtakenRangeIsReservedAgain() throws IOException {
         otherClient.queryRows("SELECT pg_advisory_lock(1)");
         client.add('Q', "SELECT setval('tickets', nextval('tickets') + 9 + length(pg_advisory_xact_lock(1)::text))")

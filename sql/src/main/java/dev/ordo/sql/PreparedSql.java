@@ -36,6 +36,11 @@ public interface PreparedSql {
      */
     boolean isReadOnly();
 
+    /** Returns whether the result provably has at most one row. */
+    default boolean isSingleRow() {
+        return false;
+    }
+
     /** Returns whether this is a {@code DdlStatement}. A DO block or a function may change the catalog too. */
     boolean isDdl();
 

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,15 +96,17 @@ public final class SequenceBlocks {
     }
 
     /** Takes the valueCount values after drawnValue, or gives that one back if valueCount is -1. Returns false if others have one. It blocks. */
-    public boolean tryClaimValues(Sequence sequence, long drawnValue, int valueCount) {
+    public boolean tryClaimValues(Sequence sequence, long drawnValue, int valueCount, LongSupplier lastReservedValue) {
         Supply supply = suppliesByOid.get(sequence.oid());
         int takenCount = supply == null || supply.sequence.generation() != sequence.generation()
                 ? 0
                 : supply.takeSuccessors(drawnValue, valueCount);
+        long lastTakenValue = drawnValue + takenCount * sequence.increment();
         return takenCount >= valueCount
-                || reserveValues(sequence, valueCount - takenCount)
-                        .equals(new Outcome.Block(
-                                drawnValue + (takenCount + 1L) * sequence.increment(), valueCount - takenCount));
+                || (lastReservedValue.getAsLong() == lastTakenValue
+                        && reserveValues(sequence, valueCount - takenCount)
+                                .equals(new Outcome.Block(
+                                        lastTakenValue + sequence.increment(), valueCount - takenCount)));
     }
 
     /** Reserves up to valueCount values for the caller alone. It blocks. */

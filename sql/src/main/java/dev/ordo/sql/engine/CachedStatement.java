@@ -44,6 +44,7 @@ final class CachedStatement implements PreparedSql {
     private final List<SqlType> parameterTypes;
     private final @Nullable List<ResultColumn> columns;
     private final boolean isReadOnly;
+    private final boolean isSingleRow;
     private final int planningStepCount;
     private final long planBytes;
 
@@ -78,6 +79,7 @@ final class CachedStatement implements PreparedSql {
         this.parameterTypes = parameterTypes;
         this.columns = plan.getColumns();
         this.isReadOnly = plan.isReadOnly();
+        this.isSingleRow = plan.isSingleRow();
         this.planningStepCount = plan.getPlanningStepCount();
         this.planBytes = plan.estimateHeapBytes();
         this.maxPlanBytes = maxPlanBytes;
@@ -112,6 +114,11 @@ final class CachedStatement implements PreparedSql {
     @Override
     public boolean isReadOnly() {
         return isReadOnly;
+    }
+
+    @Override
+    public boolean isSingleRow() {
+        return isSingleRow;
     }
 
     @Override

@@ -116,6 +116,11 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             }
 
             @Override
+            public boolean isSingleRow() {
+                return templatePlan.isSingleRow();
+            }
+
+            @Override
             public long estimateHeapBytes() {
                 return templatePlan.estimateHeapBytes();
             }

@@ -53,6 +53,11 @@ public record DmlPlan(
     }
 
     @Override
+    public boolean isSingleRow() {
+        return isSingleRow;
+    }
+
+    @Override
     public boolean isReadOnly() {
         return effect == Effect.NONE;
     }

@@ -16,6 +16,11 @@ public interface StatementPlan {
     /** Returns whether the statement cannot write. */
     boolean isReadOnly();
 
+    /** Returns whether the result provably has at most one row. */
+    default boolean isSingleRow() {
+        return false;
+    }
+
     /** Returns the steps that the planner took. */
     default int getPlanningStepCount() {
         return 0;
