@@ -14,4 +14,4 @@ Failed attempts: the mean rate includes intervals with part of a pause, and a qu
 
 Cost: none known.
 
-Test: `ContentionTest.refusesNothingOnNoisyMachinesAtThreeQuartersOfCapacity`, now with 100 pauses.
+Test: `ContentionTest.refusesNothingOnNoisyMachinesAtThreeQuartersOfCapacity`, now with 100 pauses. `CongestionScenarioTest` passes 80 seeds, without a view change under a cap.

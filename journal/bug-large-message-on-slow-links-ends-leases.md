@@ -8,7 +8,7 @@ Symptom: statements get 57P03, 25006 and 40003 at connected sites, instead of on
 
 Cause: a row, and a transaction of up to 512 KB, is one message. If it occupies the links for more than about half a second, heartbeats and leases wait behind it.
 
-Fix: none yet.
+Fix: none yet. Splitting such a message into stored parts should work, but needs a new kind of entry, and was not tried.
 
 Failed attempts: one such message at a time, with timeouts that allow for the queue, shortens the outage but does not end it.
 
