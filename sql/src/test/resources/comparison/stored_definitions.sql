@@ -276,3 +276,5 @@ create function count_prices() returns bigint return (select count(*) as table f
 alter table prices rename to rates
 alter table rates add note text
 select count_prices()
+create function get_label() returns integer return (select id table from rates)
+select get_label()

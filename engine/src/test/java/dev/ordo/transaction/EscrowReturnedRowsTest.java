@@ -36,6 +36,8 @@ class EscrowReturnedRowsTest {
             SELECT sold FROM events WHERE id = 3 FOR UPDATE SKIP LOCKED                    | 0
             SELECT sold FROM events WHERE id = 2 FOR UPDATE SKIP LOCKED                    | 5
             SELECT sold FROM events WHERE name = 'ballet'                                  | 5
+            WITH q AS MATERIALIZED (TABLE events) SELECT sold, id FROM q WHERE id = 2      | 5
+            WITH q AS MATERIALIZED (TABLE events) SELECT sold, id FROM q WHERE id = 3      | 0
             SELECT sold FROM events                                                        | 5
             SELECT * FROM events ORDER BY name LIMIT 1                                     | 5
             SELECT a.id, b.sold FROM events a, events b WHERE a.id = 1 AND b.id = a.id + 1 | 5

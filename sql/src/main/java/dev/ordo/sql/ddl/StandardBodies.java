@@ -31,12 +31,14 @@ final class StandardBodies {
     /** Returns the text of statement with SELECT in place of TABLE, which takes neither an alias nor columns. */
     private static String expandTableCommands(ParsedStatement statement) {
         TextEditor editor = new TextEditor(statement.text());
-        boolean isLabel = false;
-        for (Token token : editor.getTokens()) {
-            if (token.is("table") && !isLabel && statement.statement() instanceof DmlStatement) {
-                editor.replaceToken(token, "SELECT * FROM");
+        List<Token> tokens = editor.getTokens();
+        for (int i = 0; i + 1 < tokens.size() && statement.statement() instanceof DmlStatement; i++) {
+            // As a column's label, the word precedes no name.
+            if (tokens.get(i).is("table")
+                    && (tokens.get(i + 1).isIdentifier() || tokens.get(i + 1).is("only"))
+                    && (i == 0 || !tokens.get(i - 1).is("."))) {
+                editor.replaceToken(tokens.get(i), "SELECT * FROM");
             }
-            isLabel = token.is("as") || token.is(".");
         }
         return editor.getText();
     }

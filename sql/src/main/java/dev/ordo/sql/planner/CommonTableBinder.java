@@ -83,10 +83,7 @@ final class CommonTableBinder {
         binder.needsSnapshot |= isModifying;
         BoundQuery query =
                 isRecursive ? bindRecursive(expression, definitionScope) : bindStatement(expression, definitionScope);
-        if (isModifying
-                || isRecursive
-                || binder.volatileCount != volatileCount
-                || (expression.isMaterialized() && !binder.usesOldBehavior("MATERIALIZED"))) {
+        if (isModifying || isRecursive || binder.volatileCount != volatileCount) {
             CommonTable shared = share(expression.name(), query, isModifying);
             if (isModifying && query.columns().isEmpty()) {
                 return _ -> {
@@ -97,6 +94,16 @@ final class CommonTableBinder {
                 };
             }
             return shared;
+        }
+        if (expression.isMaterialized() && !binder.usesOldBehavior("MATERIALIZED")) {
+            CommonTable shared = share(expression.name(), query, false);
+            // The columns keep their origins, by which a read of an escrow column is recognized.
+            return item -> {
+                BoundQuery reference = shared.createReference(item);
+                return new BoundQuery(
+                        reference.source(),
+                        query.withValues(reference.getValues()).columns());
+            };
         }
         return new CommonTable() {
             private boolean isInlined;
