@@ -3,6 +3,7 @@ package dev.ordo.transaction;
 import static dev.ordo.transaction.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.Message;
 import org.junit.jupiter.api.Test;
 
@@ -61,5 +62,17 @@ class SetvalRollbackTest {
 
         assertThat(client.run(NEXTVAL_QUERY)).containsExactly("34");
         assertThat(Long.parseLong(remoteClient.run(NEXTVAL_QUERY).getFirst())).isGreaterThan(64);
+    }
+
+    @Test
+    void rangeReservationInTwoStatementsRepeatsNoValue() {
+        client.run("CREATE SEQUENCE tickets");
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("1");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("33");
+        client.run("SELECT setval('tickets', 1 + 31)");
+
+        ExpectedFailure.assertStillFails(
+                "repeated value",
+                () -> assertThat(client.run(NEXTVAL_QUERY)).as("repeated value").doesNotContain("33"));
     }
 }
