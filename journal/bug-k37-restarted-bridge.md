@@ -1,6 +1,6 @@
 # A bridge that has just restarted stalls the sites behind it
 
-Status: fixed
+Status: open for stalls under 2 s; fixed for the stall of 5 s
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
@@ -22,3 +22,4 @@ Cost: a site that serves a long log repair gives it priority over queries.
 
 Test: `BridgeScenarioTest.losesNoFrameWhenBridgePausesBriefly`, `RaceTest.passesRequestOfSequencerToOrigin` and `PayloadGapTest`. The priority has no test, since it needs a
 privilege. With it, the slowest answer behind a bridge on one core took 0.8 s instead of 2.1 s, in one run each.
+A later run, with the new congestion control and on a busier machine, took 1.8 s, and refused 6% of the requests with 53000. That remainder has no test.

@@ -1,6 +1,6 @@
 # A restarted site answers late after it reports ready
 
-Status: fixed
+Status: open; its main cause is fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
@@ -16,4 +16,6 @@ Failed attempts: with the pacing alone, the sessions that had moved to the loops
 
 Cost: those refusals, and slower logins at a saturated site. The sessions that connect while a site has no majority are not limited.
 
-Test: `LoginPacingTest`.
+What remains: on one core, the slowest answer took 2.9 s in one run. In another, on a busier machine, it took 4.9 s, and the site briefly lost its lease.
+
+Test: `LoginPacingTest`. The remainder has no test.
