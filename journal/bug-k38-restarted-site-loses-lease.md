@@ -12,10 +12,11 @@ and had a tenth of the core. One pass over them took seconds, and no timeout cov
 Fix: `ClientEventLoop` opens one session for each poll, so only as fast as it answers them. A started site that is still catching up with a working majority accepts 32 sessions,
 and refuses further ones with 57P03, unless they start with `ordo.read_mode = stale`.
 
-Failed attempts: with the pacing alone, the sessions that had moved to the loops for updates starved the logins for over 20 s. A loop now has their priority while logins queue.
+Failed attempts: with the pacing alone, the sessions that had moved to the loops for updates starved the logins for over 20 s. A loop now has their priority while logins queue,
+but only after the catch-up, from which it took a quarter of the core.
 
 Cost: those refusals, and slower logins at a saturated site. The sessions that connect while a site has no majority are not limited.
 
-What remains: on one core, the slowest answer took 2.9 s in one run. In another, on a busier machine, it took 4.9 s, and the site briefly lost its lease.
+What remains: on one core, the slowest answer took 2.9 and 2.3 s in two runs. In another, on a busier machine, it took 4.9 s, and the site briefly lost its lease.
 
 Test: `LoginPacingTest`. The remainder has no test.

@@ -60,10 +60,10 @@ final class ClientEventLoop extends SingleThreadIoEventLoop {
      * Runs {@code task}, which opens a session, in a poll of its own. Each session lengthens the later polls, so a slow loop opens
      * them only as fast as it answers them. Call it on this loop.
      */
-    void deferLogin(Runnable task) {
+    void deferLogin(Runnable task, boolean mayRaisePriority) {
         loginTasks.add(task);
         // The sessions that have already moved to a loop for updates would otherwise starve the remaining logins.
-        if (loginTasks.size() == MIN_URGENT_LOGIN_COUNT && !hasRaisedPriority) {
+        if (mayRaisePriority && loginTasks.size() >= MIN_URGENT_LOGIN_COUNT && !hasRaisedPriority) {
             hasRaisedPriority = true;
             ThreadPriority.raisePriority();
         }

@@ -167,7 +167,9 @@ final class StartupHandler extends ConnectionHandler {
             reader.unreadMessage();
             isLoginQueued = true;
             channel.config().setAutoRead(false);
-            ((ClientEventLoop) channel.eventLoop()).deferLogin(this::resumeLogin);
+            // Logins must not take the CPU from the catch-up.
+            boolean mayRaisePriority = !server.sessionFactory.awaitsFirstCatchUp(Map.of());
+            ((ClientEventLoop) channel.eventLoop()).deferLogin(this::resumeLogin, mayRaisePriority);
             return;
         }
         String serverFinalMessage = scram.handleClientFinal(reader.readText(reader.getRemainingLength()));
