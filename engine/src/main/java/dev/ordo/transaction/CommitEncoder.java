@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -122,25 +123,23 @@ final class CommitEncoder {
         return writes;
     }
 
-    /** Splits a plain step into encoded steps of bounded size: first the reads, then the writes. */
-    static List<byte[]> encodeChunks(Step whole) {
+    /** Encodes reads and then writes as steps of bounded size. It empties both, so that the heap never holds a row twice. */
+    static List<byte[]> encodeChunks(Queue<Read> allReads, Queue<Write> allWrites) {
         List<byte[]> chunks = new ArrayList<>();
-        addChunks(whole.reads(), Read::getByteCount, reads -> new Step(null, reads, List.of()), chunks);
-        addChunks(whole.writes(), Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
+        addChunks(allReads, Read::getByteCount, reads -> new Step(null, reads, List.of()), chunks);
+        addChunks(allWrites, Write::getByteCount, writes -> new Step(null, List.of(), writes), chunks);
         return chunks;
     }
 
     private static <T> void addChunks(
-            List<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<byte[]> chunks) {
-        int start = 0;
-        long byteCount = 0;
-        for (int index = 0; index < elements.size(); index++) {
-            byteCount += sizer.applyAsInt(elements.get(index)) + 2L;
-            if (byteCount >= CHUNK_BYTES || index == elements.size() - 1) {
-                chunks.add(stepFactory.apply(elements.subList(start, index + 1)).encode());
-                start = index + 1;
-                byteCount = 0;
+            Queue<T> elements, ToIntFunction<T> sizer, Function<List<T>, Step> stepFactory, List<byte[]> chunks) {
+        while (!elements.isEmpty()) {
+            List<T> chunkElements = new ArrayList<>();
+            for (long byteCount = 0; byteCount < CHUNK_BYTES && !elements.isEmpty(); ) {
+                chunkElements.add(elements.remove());
+                byteCount += sizer.applyAsInt(chunkElements.getLast()) + 2L;
             }
+            chunks.add(stepFactory.apply(chunkElements).encode());
         }
     }
 

@@ -6,8 +6,12 @@ import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.IndexBuild;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.PredicateRead;
+import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.Step;
+import dev.ordo.statemachine.Write;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +61,11 @@ final class Committer {
         readSetCheck.checkSteps(steps);
         List<byte[]> chunks = List.of();
         if (transaction.isLarge()) {
-            chunks = CommitEncoder.encodeChunks(steps.getFirst());
+            Queue<Read> reads = new ArrayDeque<>(steps.getFirst().reads());
+            Queue<Write> writes = new ArrayDeque<>(steps.getFirst().writes());
             steps = List.of();
             transaction.discardReadsAndWrites();
+            chunks = CommitEncoder.encodeChunks(reads, writes);
         }
         long chunkGroupId = chunks.isEmpty() ? 0 : site.nextRandomLong();
         Message.Commit message = new Message.Commit(

@@ -90,6 +90,8 @@ final class RecordingTransaction extends BufferedTransaction {
     /** See {@link PublishedWrites#listWrites}. */
     Set<Integer> orderedStorageIds = Set.of();
 
+    private long remainingStoreWaitNanos = MemoryBudget.MAX_STORE_WAIT_NANOS;
+
     /** The net writes that the change stream needs in this order. */
     List<Write> orderedWrites = List.of();
 
@@ -447,8 +449,9 @@ final class RecordingTransaction extends BufferedTransaction {
         endStep(null, "it was rolled back to a savepoint");
     }
 
-    /** Frees the read and write sets once they are encoded, because applying them takes as much memory again. */
+    /** Frees the read and write sets before they are encoded, because encoding and applying them each take as much memory again. */
     void discardReadsAndWrites() {
+        orderedWrites = List.of();
         disableReplay(LARGE_OBSTACLE);
         reads.clear();
         steps.clear();
@@ -742,6 +745,9 @@ final class RecordingTransaction extends BufferedTransaction {
         long missingByteCount = neededByteCount - RESERVATION_BYTES - reservedByteCount;
         if (missingByteCount <= 0) {
             return true;
+        }
+        if (getReadMode() == ReadMode.BLOCKING && getWriteByteCount() > LARGE_BYTE_COUNT) {
+            remainingStoreWaitNanos = site.memory.awaitStore(site.store, remainingStoreWaitNanos);
         }
         if (!site.memory.tryReserve(missingByteCount + RESERVATION_BYTES)) {
             return false;
