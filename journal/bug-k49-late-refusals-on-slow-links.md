@@ -1,6 +1,6 @@
 # On slightly slow links, clients queue and nothing is refused
 
-Status: fixed
+Status: open by a small margin. The excess is refused, but in one run at 80c28d1 only after 6 s, and the longest wait was 3.1 s
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 

@@ -13,4 +13,4 @@ Fix: a claim that must fail reserves nothing, and a target that only the restart
 
 Cost: the sequence may continue above the target.
 
-Test: `SequenceCounterTest.constantSetvalAfterAnOvertakenDrawRepeatsNoValue`.
+Test: `SequenceCounterTest.constantSetvalAfterAnOvertakenDrawSetsTheCounter`.

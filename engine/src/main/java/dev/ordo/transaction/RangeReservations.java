@@ -27,7 +27,7 @@ final class RangeReservations {
     private record Usage(long lastValue, long valueCount) {}
 
     /** Consecutive values that only this connection draws, so that the next attempt of its statement succeeds. */
-    private record OwnBlock(Sequence sequence, long nextValue, long valueCount, long replacedValue) {}
+    private record OwnBlock(Sequence sequence, long nextValue, long valueCount) {}
 
     private final SiteServices site;
     private final Map<Integer, Usage> usagesByOid = new HashMap<>();
@@ -68,8 +68,7 @@ final class RangeReservations {
                 new OwnBlock(
                         sequence,
                         block.nextValue() + valueCount * sequence.increment(),
-                        block.valueCount() - valueCount,
-                        block.replacedValue()));
+                        block.valueCount() - valueCount));
         return block.nextValue();
     }
 
@@ -82,12 +81,6 @@ final class RangeReservations {
         Usage usage = usagesByOid.get(sequence.oid());
         if (usage == null || sequence.isCyclic() || !sequence.isInRange(counter.lastValue())) {
             return null;
-        }
-        OwnBlock block = blocksByOid.get(sequence.oid());
-        if (block != null
-                && !sequence.isBefore(counter.lastValue(), block.replacedValue())
-                && sequence.isBefore(counter.lastValue(), usage.lastValue())) {
-            return 0; // Only the restart has moved the draw past this constant.
         }
         long distance = LongMath.saturatedSubtract(counter.lastValue(), usage.lastValue());
         long count = distance / sequence.increment() - (counter.isCalled() ? 0 : 1);
@@ -114,8 +107,7 @@ final class RangeReservations {
         } else {
             long neededCount = (usage.valueCount() + valueCount) * (claimedOids.contains(sequence.oid()) ? 2 : 1);
             Outcome.Block block = site.sequences.reserveValues(sequence, Ints.saturatedCast(neededCount));
-            blocksByOid.put(
-                    sequence.oid(), new OwnBlock(sequence, block.firstValue(), block.valueCount(), usage.lastValue()));
+            blocksByOid.put(sequence.oid(), new OwnBlock(sequence, block.firstValue(), block.valueCount()));
         }
         return isClaimed;
     }

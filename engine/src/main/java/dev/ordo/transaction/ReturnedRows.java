@@ -49,6 +49,7 @@ final class ReturnedRows {
     private @Nullable Comparison valueComparison;
     private @Nullable Comparison rowComparison;
     private int comparedRowCount;
+    private boolean hasJoin;
 
     /** Describes the rows from which the result column at resultIndex of the step at stepIndex stems. */
     ReturnedRows(
@@ -80,9 +81,10 @@ final class ReturnedRows {
             comparedRowCount = rows.size();
             rowComparison = new Comparison(rows, readRowKeys, false);
             valueComparison = mayJoinItself() ? new Comparison(rows, readRowKeys, true) : null;
+            hasJoin = valueComparison != null && containsJoin();
         }
         Status status = rowComparison.getStatus(rowKey, wasRead);
-        return status == Status.RETURNED || valueComparison == null
+        return valueComparison == null || (status == Status.RETURNED && !hasJoin)
                 ? status
                 : valueComparison.getStatus(rowKey, wasRead);
     }
@@ -97,6 +99,14 @@ final class ReturnedRows {
                 .filter(dml -> !(dml instanceof Query))
                 .count();
         return Set.copyOf(names).size() < names.size() || targetCount + (names.contains(table.name()) ? 1 : 0) > 1;
+    }
+
+    /** In a self-join, the key beside a value can be another row's. A subquery in a condition cannot cause that. */
+    private boolean containsJoin() {
+        Statement statement = captured.statement().getStatement();
+        return !SyntaxTrees.findAll(statement, FromItem.Join.class).isEmpty()
+                || SyntaxTrees.findAll(statement, Query.Select.class).stream()
+                        .anyMatch(select -> select.from().size() > 1);
     }
 
     private int getWriteCount(int lastStepIndex) {

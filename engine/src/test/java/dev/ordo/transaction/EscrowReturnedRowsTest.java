@@ -98,4 +98,15 @@ class EscrowReturnedRowsTest {
 
         assertThat(client.run("SELECT sold FROM events")).containsExactly("2", "16", "10");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT a.sold, b.id FROM events a JOIN events b ON b.id = a.id - 1 WHERE a.id = 3
+            SELECT a.sold, b.id FROM events a, events b WHERE b.id = a.id - 1 AND a.id = 3
+            """)
+    void keyFromAnotherSideOfASelfJoinIdentifiesNoRow(String query) {
+        resetBesideSale(query);
+
+        assertThat(TestClient.catchError(client::commit).code()).isEqualTo("40001");
+    }
 }

@@ -75,4 +75,17 @@ class SetvalRollbackTest {
                 "repeated value",
                 () -> assertThat(client.run(NEXTVAL_QUERY)).as("repeated value").doesNotContain("33"));
     }
+
+    @Test
+    void rangeReservationOfACyclicSequenceRepeatsNoValue() throws Exception {
+        client.run("CREATE SEQUENCE tickets CYCLE");
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("1");
+        assertThat(remoteClient.run(NEXTVAL_QUERY)).containsExactly("33");
+        client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 30)");
+        client.commit();
+
+        ExpectedFailure.assertStillFails(
+                "repeated value",
+                () -> assertThat(client.run(NEXTVAL_QUERY)).as("repeated value").doesNotContain("33"));
+    }
 }

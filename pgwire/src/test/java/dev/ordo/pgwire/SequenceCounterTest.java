@@ -115,7 +115,7 @@ class SequenceCounterTest extends ServerFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {20, 1000})
-    void constantSetvalAfterAnOvertakenDrawRepeatsNoValue(int target) throws IOException {
+    void constantSetvalAfterAnOvertakenDrawSetsTheCounter(int target) throws IOException {
         otherClient.queryRows("SELECT pg_advisory_lock(1)");
         client.add('Q', "SELECT nextval('tickets'), pg_advisory_xact_lock(1), setval('tickets', " + target + ")")
                 .send();
@@ -124,8 +124,8 @@ class SequenceCounterTest extends ServerFixture {
                 .isEmpty());
         otherClient.queryRows(NEXT + "; SELECT pg_advisory_unlock(1)");
 
-        assertThat(client.readUntilReady()).contains("D:33||" + target);
-        assertThat(client.queryRows(NEXT)).containsExactly(Integer.toString(Math.max(33, target) + 1));
+        assertThat(client.readUntilReady()).contains("D:2||" + target);
+        assertThat(client.queryRows(NEXT)).containsExactly(Integer.toString(target + 1));
     }
 
     @Test

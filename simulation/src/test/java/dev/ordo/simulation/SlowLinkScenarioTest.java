@@ -8,6 +8,7 @@ import dev.ordo.broadcast.Channel;
 import dev.ordo.simulation.SlowLinkScenario.Bottleneck;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** On links that are too slow for the load, every request ends within 3 s with a result or 53000. */
@@ -144,5 +145,21 @@ class SlowLinkScenarioTest {
         scenario.application.startLoad(100, 4000);
         scenario.runWithCap(0, 3);
         return scenario;
+    }
+
+    @Test
+    void commitsThreeLinksFromTheSequencer() {
+        SlowLinkScenario scenario = new SlowLinkScenario(1, 5, Bottleneck.UPLINK);
+        scenario.application.startLoad(10, 100);
+        int sequencerId = scenario.cluster.findSequencerId();
+        List<Integer> chain = Stream.of(4, 0, 1, 2, 3)
+                .map(offset -> (sequencerId - 1 + offset) % 5 + 1)
+                .toList();
+        chain.forEach(scenario.cluster.network::isolate);
+        for (int index = 1; index < chain.size(); index++) {
+            scenario.cluster.network.restore(chain.get(index - 1), chain.get(index));
+        }
+        scenario.runFor(8 * SECOND);
+        scenario.assertOnlyOverloadErrors();
     }
 }

@@ -191,13 +191,32 @@ public final class StatefulFunctions {
         }
     }
 
+    /** Returns function, or for a setval whose value is computed from nextval, the variant that reserves that range. */
+    public static ResolvedFunction resolveRangeReservation(ResolvedFunction function, List<Scalar> arguments) {
+        if (!function.definition().name().equals("setval") || !containsNextval(arguments.get(1))) {
+            return function;
+        }
+        FunctionBody.Scalar body = (context, values) -> setSequenceValue((Execution) context, values, true);
+        return new ResolvedFunction(function.definition(), function.argumentTypes(), function.returnType(), body);
+    }
+
+    private static boolean containsNextval(Scalar expression) {
+        return (expression instanceof Call call
+                        && call.getFunction().definition().name().equals("nextval"))
+                || expression.getOperands().stream().anyMatch(StatefulFunctions::containsNextval);
+    }
+
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments) {
+        return setSequenceValue(execution, arguments, false);
+    }
+
+    private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments, boolean reservesRange) {
         execution.checkWriteAllowed("setval");
         Sequence sequence = getSequence(execution, arguments[0], Privilege.UPDATE);
         execution.getAccessControl().checkPrivilege(sequence, Privilege.UPDATE);
         Long value = (Long) requireNonNull(arguments[1]);
         boolean isCalled = arguments.length < 3 || (Boolean) requireNonNull(arguments[2]);
-        if (execution.tryClaimSequenceValues(sequence, new SequenceStore.Counter(value, isCalled))) {
+        if (reservesRange && execution.tryClaimSequenceValues(sequence, new SequenceStore.Counter(value, isCalled))) {
             SequenceStore.startGeneration(execution.getTransaction(), execution.getCatalog(), sequence);
         } else {
             SequenceStore.setValue(execution.getTransaction(), execution.getCatalog(), sequence, value, isCalled);

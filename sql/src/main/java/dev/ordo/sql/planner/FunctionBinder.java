@@ -260,7 +260,7 @@ final class FunctionBinder {
                                 function.body()),
                         coerced);
             }
-            return new Invocation(function, coerced);
+            return new Invocation(StatefulFunctions.resolveRangeReservation(function, coerced), coerced);
         }
         Routine routine = body.routine();
         if (routine.isProcedure() != isProcedure) {
