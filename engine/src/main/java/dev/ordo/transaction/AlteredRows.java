@@ -77,17 +77,14 @@ final class AlteredRows {
 
     /** Returns whether a row that was valid in oldTable may violate table. */
     private static boolean addsConstraint(Table oldTable, Table table) {
-        Set<Integer> oldNullableIds = oldTable.columns().stream()
-                .filter(column -> !column.notNull())
+        Set<Integer> oldNotNullIds = oldTable.columns().stream()
+                .filter(Column::notNull)
                 .map(Column::id)
                 .collect(Collectors.toSet());
-        Set<Integer> oldIds = oldTable.columns().stream().map(Column::id).collect(Collectors.toSet());
         return Stream.concat(table.checks().stream(), UpdateOrder.listUniqueIndexes(table).stream())
                         .anyMatch(member -> oldTable.findMember(member.oid()) == null)
                 || table.columns().stream()
                         .filter(Column::notNull)
-                        .anyMatch(column -> oldIds.contains(column.id())
-                                ? oldNullableIds.contains(column.id())
-                                : column.missingValue() == null);
+                        .anyMatch(column -> !oldNotNullIds.contains(column.id()));
     }
 }

@@ -301,6 +301,15 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("U 2 0 9", "U 1 1 9");
     }
 
+    @Test
+    void newNotNullColumnIsSentWithoutItsIntermediateNull() throws IOException {
+        runTransactions("CREATE UNIQUE INDEX by_sold ON seats (sold)", """
+                DROP INDEX by_sold; ALTER TABLE seats ADD class int DEFAULT 1; UPDATE seats SET class = NULL;
+                UPDATE seats SET class = 2; ALTER TABLE seats ALTER class SET NOT NULL""");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("U 1 0 2");
+    }
+
     private void createReferencingRow() throws IOException {
         runTransactions(
                 "CREATE TABLE bookings (seat_id int PRIMARY KEY REFERENCES seats)", "INSERT INTO bookings VALUES (1)");

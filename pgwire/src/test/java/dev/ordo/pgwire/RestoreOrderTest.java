@@ -2,6 +2,7 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -203,6 +204,13 @@ class RestoreOrderTest extends ServerFixture {
     @Test
     void cleanRestoreDropsTheTriggerThatStandsForAnExpression() throws IOException {
         assertThat(client.query("DROP TRIGGER ordo_expression_2 ON seats")).contains("C:DROP TRIGGER");
+    }
+
+    @Test
+    void ownerRestoresDumpedInsertionsIntoATableThatHasTheExpression() throws IOException {
+        client.queryRows("ALTER TABLE seats ALTER sold SET EXPRESSION AS (id + 5) NOT VALID; SET search_path = ''");
+        List<String> answer = client.query("INSERT INTO public.seats VALUES (2, 1)");
+        ExpectedFailure.assertStillFails("428C9", () -> assertThat(answer).contains("C:INSERT 0 1"));
     }
 
     private static List<String> listCopiedColumns(WireClient session) throws IOException {

@@ -1,0 +1,18 @@
+# An intermediate NULL in a new column stopped a subscriber
+
+Status: fixed
+
+Found by: the independent test of the fixes at 332acbb.
+
+Symptom: beside a dropped unique index, a backfill that passed through NULL violated the final NOT NULL at a subscriber. No release had the
+bug.
+
+Cause: [the original order](bug-net-change-order-stops-subscriber.md) was kept, because a new NOT NULL column with a default counted as no
+constraint.
+
+Fix: it counts as one.
+
+What remains, as in 0.2.0 and without a test: a subscriber stops if unique values move in a transaction that replaces a partial or
+expression index under another name, or that drops the index and adds a constraint.
+
+Test: `ChangeSenderTest.newNotNullColumnIsSentWithoutItsIntermediateNull`.
