@@ -85,6 +85,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Can the checks fail?](planted-bugs.md)
 - [PostgreSQL's regression suite](postgres-regression-suite.md)
 - [Audit of durability, determinism and privileges](audit.md)
+- [Review of changed fault tests](fault-test-review.md)
 - [Suspected transaction bugs that broke no promise](suspected-transaction-bugs.md)
 
 ## Measurements
@@ -105,17 +106,23 @@ One entry for each design decision: the problem, the options with their numbers,
 ### Open
 
 - [A RETURN or BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
+- [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
+- [A data-only dump with --inserts does not restore under SET EXPRESSION ... NOT VALID](bug-data-only-inserts-are-not-restored.md)
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
 - [A locking query with more rows than its fetch size is not replayed](bug-fetchval-with-inner-lock-is-not-replayed.md)
 - [A range reservation in two statements repeats values](bug-two-statement-reservation-repeats-values.md)
 - [A restart beside an absent voter stops commits for 10 s](bug-restart-beside-absent-voter-stalls-commits.md)
+- [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
 - [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](bug-memory-error-changes-row.md)
 - [An unstaged large commit delays others](bug-unstaged-large-commit-delays-others.md)
+- [Concurrent large transactions exhaust a small heap](bug-concurrent-large-transactions-exhaust-heap.md)
 - [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
+- [On slightly slow links, clients queue and nothing is refused](bug-k49-late-refusals-on-slow-links.md)
 - [One large message on slow links ends leases](bug-large-message-on-slow-links-ends-leases.md)
+- [Rows of 400 KB starve a large transaction at their site](bug-medium-rows-starve-large-transaction.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](bug-deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](bug-long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
@@ -143,7 +150,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bug-bound-portal-aborts-hot-update.md)
 - [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
-- [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
 - [A call that wrote only in replay committed without its request id](bug-request-id-omitted-from-replayed-call.md)
 - [A cap of all links in two steps ends leases](bug-k48-link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](bug-import-swaps-columns-under-capitalized-header.md)
@@ -155,6 +161,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A committed update answered XX000](bug-committed-update-reports-enum-error.md)
 - [A condition with side effects ran for rows that a comparison rejects](bug-volatile-condition-runs-for-rejected-rows.md)
 - [A constant setval after a draw repeated that value](bug-setval-after-insert-repeats-value.md)
+- [A constant setval after an insertion is ignored, or repeats a value](bug-restarted-setval-is-wrong.md)
 - [A consumer that starts at a failing site gets 40003](bug-consumer-start-reports-unknown-outcome.md)
 - [A correlated subquery repeated its random choice](bug-correlated-random-choice-repeats.md)
 - [A cursor WITH HOLD followed later settings](bug-hold-cursor-keeps-settings.md)
@@ -228,7 +235,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A replica that is removed during its copy still receives all rows](bug-removed-replica-keeps-copying.md)
 - [A reset of an unseen escrow row became a difference](bug-escrow-reset-becomes-difference.md)
 - [A restart erases the evidence of a reverted volume](bug-restart-erases-rollback-evidence.md)
-- [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
 - [A restarted statement could deadlock on an inherited lock](bug-inherited-lock-deadlocks.md)
 - [A restore followed the history that recover-majority had discarded](bug-archive-restores-discarded-history.md)
 - [A restore from a mount point failed on lost+found](bug-restore-fails-on-lost-and-found.md)
@@ -295,6 +301,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [About one in 400 asyncpg logins failed](bug-asyncpg-login-fails-on-nonce.md)
 - [After ALTER TYPE, ON CONFLICT missed a partial index](bug-type-change-breaks-partial-upsert.md)
 - [After RENAME COLUMN, a BEGIN ATOMIC body deleted every row](bug-renamed-column-makes-body-delete-all-rows.md)
+- [After a self-join, an escrow read counts for the wrong row](bug-self-join-misattributes-escrow-read.md)
 - [An UPDATE of no row in WITH left the request id set](bug-request-id-survives-update-in-with.md)
 - [An absent site cannot copy from added sites](bug-absent-site-cannot-copy-from-added-sites.md)
 - [An aggregate sorted by another value than its argument](bug-aggregate-sorts-by-second-evaluation.md)
@@ -314,6 +321,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An index function changed the administrator's search path](bug-index-build-changes-search-path.md)
 - [An index of 0.1.0 on AT TIME ZONE 'MSK' missed rows](bug-upgrade-invalidates-msk-index.md)
 - [An index on a cast made its column NULL](bug-rows-index-on-identity-cast.md)
+- [An intermediate NULL in a new column stopped a subscriber](bug-migration-order-stops-subscriber.md)
 - [An interrupted restore stops the majority](bug-interrupted-restore-stops-majority.md)
 - [An operator ran before the condition that guards it](bug-operator-precedes-its-guard.md)
 - [An outdated clean stop file loses a commit](bug-outdated-clean-stop-file-loses-commit.md)
@@ -359,7 +367,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Net changes stopped a subscriber with a partial or expression index](bug-altered-table-order-stops-subscriber.md)
 - [ON CONFLICT updated a row that its own trigger had changed](bug-k13-upsert-updates-row-of-own-trigger.md)
 - [Omitting a generated key column stopped every subscriber](bug-omitted-generated-key-stops-subscriber.md)
-- [On slightly slow links, clients queue and nothing is refused](bug-k49-late-refusals-on-slow-links.md)
 - [One client could use up the advisory locks or the pending logins](bug-k34-shared-limits-lock-others-out.md)
 - [One conflict halted a cluster that was restored from a backup of 0.1.0](bug-restored-old-backup-halts-sites.md)
 - [One fast clock ended a point-in-time restore early](bug-k7-fast-clock-ends-restore-early.md)

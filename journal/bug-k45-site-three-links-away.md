@@ -16,4 +16,4 @@ Failed attempts: with the timeout of a direct link, the far end of a chain of 9 
 Cost: none with at most one relay. Longer routes are learned one link at a time. In 24 simulations of each size on the rail network, the sudden loss of all links but a
 chain delayed commits by up to 1.6 s with 5 sites, 2.5 s with 7, and 6.4 s with 9.
 
-Test: `SparseNetworkTest.commitsThreeLinksFromTheSequencer`, and `PartitionScenarioTest.commitsAtEverySiteOfChain`.
+Test: `SlowLinkScenarioTest.commitsThreeLinksFromTheSequencer`, and `PartitionScenarioTest.commitsAtEverySiteOfChain`.
