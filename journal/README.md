@@ -106,6 +106,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ### Open
 
 - [A RETURN or BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
+- [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
 - [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
 - [A data-only dump with --inserts does not restore under SET EXPRESSION ... NOT VALID](bug-data-only-inserts-are-not-restored.md)
@@ -149,7 +150,6 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A bound FOR UPDATE portal returned deleted rows](bug-bound-portal-locks-deleted-rows.md)
 - [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bug-bound-portal-aborts-hot-update.md)
-- [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
 - [A call that wrote only in replay committed without its request id](bug-request-id-omitted-from-replayed-call.md)
 - [A cap of all links in two steps ends leases](bug-k48-link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](bug-import-swaps-columns-under-capitalized-header.md)

@@ -1,6 +1,6 @@
 # A bridge that forms or heals stalls commits
 
-Status: fixed
+Status: open for a bridge that forms on busy cores, where one run at 80c28d1 had errors and an answer after 1.43 s; otherwise fixed
 
 Found by the independent test of recorded shortfalls at 13a8d40.
 
