@@ -398,6 +398,7 @@ final class SessionHandler extends ConnectionHandler implements SessionActivity.
 
     private void closeSession() {
         state = State.CLOSED;
+        uploadTimeout.cancel();
         reader.releaseBudget();
         session.close();
         server.unregisterSession(processId);

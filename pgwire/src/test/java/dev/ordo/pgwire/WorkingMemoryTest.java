@@ -1,8 +1,10 @@
 package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +68,25 @@ class WorkingMemoryTest extends ServerFixture {
             uploader.socket.getOutputStream().write(message, 0, 100);
             assertThat(uploader.readUntil(WireClient.END_OF_STREAM))
                     .containsExactly("E:08P01", WireClient.END_OF_STREAM);
+        }
+    }
+
+    @Test
+    void uploadTimerDoesNotRetainAClosedSession() throws IOException {
+        WeakReference<Object> engine = uploadAndClose();
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            System.gc();
+            return engine.refersTo(null);
+        });
+    }
+
+    /** Returns the engine of a closed server, which only a retained session can reach. */
+    private static WeakReference<Object> uploadAndClose() throws IOException {
+        try (TestServer longTimeoutServer = TestServer.createWithUploadTimeout(Duration.ofHours(1));
+                WireClient uploader = longTimeoutServer.connect()) {
+            uploader.queryRows("SELECT length('%s')".formatted("x".repeat(3 << 20)));
+            return new WeakReference<>(longTimeoutServer.engine.getEngine());
         }
     }
 }
