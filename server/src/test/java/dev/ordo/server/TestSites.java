@@ -25,9 +25,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TestSites implements AutoCloseable {
     public static final String PASSWORD = "test password";
     public static final Duration TIMEOUT = Duration.ofSeconds(60);
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped site. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 40) * 300);
+
+    /** Stays open, and thereby keeps other test processes out of the 1,000 ports that begin at its own. */
+    private static final ServerSocket PORT_RANGE_LOCK = lockPortRange();
+
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(PORT_RANGE_LOCK.getLocalPort());
 
     private final List<SiteConfiguration> configurations;
     private final Path directory;
@@ -67,6 +69,18 @@ public final class TestSites implements AutoCloseable {
                             : "SELECT ordo_add_site(%d, '%s')"
                                     .formatted(id, site.address().format()));
         }
+    }
+
+    /** Stays below the ephemeral range, so that no outgoing connection takes the port of a stopped site. */
+    private static ServerSocket lockPortRange() {
+        for (int port = 20_000; port < 32_000; port += 1000) {
+            try {
+                return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+            } catch (IOException _) {
+                // Another process has this range.
+            }
+        }
+        throw new IllegalStateException("found no free range of ports between 20000 and 32000");
     }
 
     public static int findFreePort() {

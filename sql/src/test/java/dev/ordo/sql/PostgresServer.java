@@ -36,10 +36,10 @@ public final class PostgresServer {
                     directory,
                     directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(SERVER_USER));
         }
+        runProgram("initdb", "--pgdata=data", "--username=ordo", "--auth=trust", "--locale=C.UTF-8", "--no-sync");
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = socket.getLocalPort();
         }
-        runProgram("initdb", "--pgdata=data", "--username=ordo", "--auth=trust", "--locale=C.UTF-8", "--no-sync");
         runProgram(
                 "pg_ctl",
                 "start",
