@@ -11,6 +11,6 @@ Cause: a site voted for any entry on which it had hung, although an earlier run 
 
 Fix: each start keeps the watermark's applied position in `AppliedEntryFile`, and a site refuses to vote for an entry up to it.
 
-Cost: the watermark trails by about 5 ms, so it misses an entry if every site that applied it crashed within that time.
+The watermark alone [was not enough](bug-skip-after-power-loss-discards-commit.md).
 
 Test: `ApplyPipelineTest.refusesToSkipAnEntryThatAnEarlierRunHasApplied`.

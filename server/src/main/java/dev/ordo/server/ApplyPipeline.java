@@ -305,10 +305,10 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                         + slot.entry().seqno();
             }
             LOGGER.error("Cannot apply the entry with seqno={}", slot.entry().seqno());
-            skip.failedEntry.recordFailure(slot.entry().seqno());
+            skip.recordFailure(slot.entry().seqno());
             throw failure;
         }
-        skip.failedEntry.recordApplied(slot.entry().seqno());
+        skip.recordApplied(slot.entry());
         return null;
     }
 
@@ -317,7 +317,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         if (current != null
                 && !skip.isSkipped(current.entry())
                 && System.nanoTime() - current.startNanos() > STALL_CHECK_INTERVAL_NANOS) {
-            skip.failedEntry.recordFailure(current.entry().seqno());
+            skip.recordFailure(current.entry().seqno());
         }
         stallMonitor.schedule(this::recordStalls, STALL_CHECK_INTERVAL_NANOS);
     }
@@ -355,5 +355,6 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         applyQueue.add(new UniformBatch(List.of(), 0));
         SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
         stallMonitor.close();
+        skip.appliedEntry.sealFile();
     }
 }

@@ -6,6 +6,7 @@ import dev.ordo.broadcast.Entry;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.SkippedEntries;
 import dev.ordo.replica.AppliedLog;
+import dev.ordo.storage.StorageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,12 +31,18 @@ final class EntrySkip {
     final FailedEntryFile failedEntry;
     final SkippedEntries skippedEntries;
 
-    private final AppliedEntryFile appliedEntry;
-    private final Path voteFile;
+    final AppliedEntryFile appliedEntry;
+    private final Path directory;
     private final long configuredSeqno;
     private final Set<Integer> agreeingSiteIds = ConcurrentHashMap.newKeySet();
     private final Supplier<List<Integer>> peerIdSupplier;
     private volatile boolean hasVoted;
+
+    /** The entries for which an earlier run has voted, until they are applied without a skip. */
+    private final Set<Long> votedSeqnos = ConcurrentHashMap.newKeySet();
+
+    /** The votes of earlier runs that have led to no skip, and that the setting no longer names. */
+    private final Set<Long> withdrawnSeqnos;
 
     /**
      * @param directory holds a file for each vote of this site
@@ -46,24 +53,28 @@ final class EntrySkip {
             Path directory, long configuredSeqno, List<Integer> absentSiteIds, Supplier<List<Integer>> peerIdSupplier) {
         this.configuredSeqno = configuredSeqno;
         this.peerIdSupplier = peerIdSupplier;
-        voteFile = directory.resolve("skip-" + configuredSeqno);
+        this.directory = directory;
         failedEntry = new FailedEntryFile(directory);
         appliedEntry = new AppliedEntryFile(directory);
         skippedEntries = new SkippedEntries(directory);
-        hasVoted = Files.exists(voteFile);
-        agreeingSiteIds.addAll(absentSiteIds);
-    }
-
-    /** Returns log as replicas and the archive may read it. Release 0.2.0 did not record its skips, so a replica copies a checkpoint to pass one. */
-    AppliedLog.DiskLog withholdVotedEntries(Path directory, AppliedLog.DiskLog log) throws IOException {
-        Set<Long> votedSeqnos = new HashSet<>(Set.of(configuredSeqno));
         try (var files = Files.newDirectoryStream(
                 directory, file -> file.getFileName().toString().matches("skip-\\d{1,18}"))) {
             files.forEach(file ->
                     votedSeqnos.add(Long.parseLong(file.getFileName().toString().substring("skip-".length()))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        hasVoted = votedSeqnos.contains(configuredSeqno);
+        withdrawnSeqnos = new HashSet<>(Sets.difference(votedSeqnos, skippedEntries.getSeqnos()));
+        withdrawnSeqnos.remove(configuredSeqno);
+        agreeingSiteIds.addAll(absentSiteIds);
+    }
+
+    /** Returns log as replicas and the archive may read it. Release 0.2.0 did not record its skips, so a replica copies a checkpoint to pass one. */
+    AppliedLog.DiskLog withholdVotedEntries(AppliedLog.DiskLog log) {
         return (firstSeqno, lastSeqno, maxBytes) -> log.readEntries(firstSeqno, lastSeqno, maxBytes).stream()
-                .takeWhile(entry -> !votedSeqnos.contains(entry.seqno()) || skippedEntries.containsEntry(entry))
+                .takeWhile(entry -> (entry.seqno() != configuredSeqno && !votedSeqnos.contains(entry.seqno()))
+                        || skippedEntries.containsEntry(entry))
                 .map(this::filterEntry)
                 .toList();
     }
@@ -82,6 +93,32 @@ final class EntrySkip {
         return isSkipped(entry) ? SkippedEntries.removeMessages(entry) : entry;
     }
 
+    /** Records that the apply thread has crashed or hangs at seqno. */
+    void recordFailure(long seqno) {
+        appliedEntry.sealFile();
+        failedEntry.recordFailure(seqno);
+    }
+
+    /** Must precede the publication of entry. */
+    void recordApplied(Entry entry) {
+        appliedEntry.recordApplied(entry);
+        failedEntry.recordApplied(entry.seqno());
+        if (!withdrawnSeqnos.isEmpty() && withdrawnSeqnos.contains(entry.seqno())) {
+            Path voteFile = resolveVoteFile(entry.seqno());
+            try {
+                Files.deleteIfExists(voteFile);
+                StateFile.syncPath(directory);
+            } catch (IOException e) {
+                throw new StorageException("cannot delete file=" + voteFile, e);
+            }
+            votedSeqnos.remove(entry.seqno());
+        }
+    }
+
+    private Path resolveVoteFile(long seqno) {
+        return directory.resolve("skip-" + seqno);
+    }
+
     /** Records durably that this site has applied everything before entry, and not entry. */
     void castVote(Entry entry) {
         if (!hasVoted && failedEntry.getSeqno() != configuredSeqno) {
@@ -92,10 +129,10 @@ final class EntrySkip {
         try {
             if (!hasVoted && appliedEntry.containsEntry(entry)) {
                 throw new IllegalStateException(
-                        "an earlier run has applied engine.skip_seqno=%d, so that entry may hold acknowledged commits; remove the setting, or delete file=%s to give them up"
+                        "an earlier run has applied engine.skip_seqno=%d, or had it in its log when the machine crashed, so that entry may hold acknowledged commits; remove the setting, or delete file=%s to give them up"
                                 .formatted(configuredSeqno, appliedEntry.file));
             }
-            StateFile.writePortable(voteFile, Longs.toByteArray(configuredSeqno));
+            StateFile.writePortable(resolveVoteFile(configuredSeqno), Longs.toByteArray(configuredSeqno));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -103,16 +140,21 @@ final class EntrySkip {
         LOGGER.warn("Skipping the entry with seqno={} once all sites have voted for that", configuredSeqno);
     }
 
-    /** Sends this site's votes to each peer, which may still wait at an entry that this site has skipped. */
+    /** Sends this site's votes to each peer, which may still wait at an entry that this site has skipped. A negated seqno withdraws a vote. */
     void sendVote(BiConsumer<Integer, byte[]> sender) {
         for (long seqno : Sets.union(skippedEntries.getSeqnos(), hasVoted ? Set.of(configuredSeqno) : Set.<Long>of())) {
             peerIdSupplier.get().forEach(peerId -> sender.accept(peerId, Longs.toByteArray(seqno)));
+        }
+        for (long seqno : withdrawnSeqnos) {
+            peerIdSupplier.get().forEach(peerId -> sender.accept(peerId, Longs.toByteArray(-seqno)));
         }
     }
 
     void handleVote(int siteId, byte[] vote) {
         if (Longs.fromByteArray(vote) == configuredSeqno) {
             agreeingSiteIds.add(siteId);
+        } else if (Longs.fromByteArray(vote) == -configuredSeqno) {
+            agreeingSiteIds.remove(siteId);
         }
     }
 

@@ -43,6 +43,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -127,8 +128,15 @@ final class Site implements Node, SiteMonitor.Source {
                         ? lastRun.getRunRecord()
                         : runRecord);
 
-        new AppliedEntryFile(directory.getPath())
-                .recordMarks(LogWatermark.readMarks(directory.getWatermarkDirectory()));
+        EntrySkip skip = new EntrySkip(
+                directory.getPath(),
+                configuration.get(Setting.SKIP_SEQNO),
+                configuration.get(Setting.SKIP_ABSENT_SITES),
+                () -> listPeerIds(configuration.getSiteId()));
+        skip.appliedEntry.startRun(
+                Path.of(VolatileWatermark.resolveFile(configuration) + "-applied"),
+                LogWatermark.readMarks(directory.getWatermarkDirectory()),
+                new LogWatermark.Position(recoveredLog.getLastView(), recoveredLog.getLastSeqno()));
         LogWatermark watermark = new LogWatermark(directory.getWatermarkDirectory(), threads);
         closer.register(cleanStop::recordStop);
         closer.register(watermark::close);
@@ -174,14 +182,8 @@ final class Site implements Node, SiteMonitor.Source {
                 new EngineScheduler(scheduler, protocolThread),
                 new SecureRandom(),
                 recovery.getAdminFunctions());
-        EntrySkip skip = new EntrySkip(
-                directory.getPath(),
-                configuration.get(Setting.SKIP_SEQNO),
-                configuration.get(Setting.SKIP_ABSENT_SITES),
-                () -> listPeerIds(configuration.getSiteId()));
         AppliedLog appliedLog = AppliedLog.createOnDisk(
-                store.getPublishedSeqno(),
-                skip.withholdVotedEntries(directory.getPath(), logStore::readAvailableEntries));
+                store.getPublishedSeqno(), skip.withholdVotedEntries(logStore::readAvailableEntries));
         configuration
                 .get(Setting.ARCHIVE_DIRECTORY)
                 .ifPresent(archive -> closer.register(new Archiver(

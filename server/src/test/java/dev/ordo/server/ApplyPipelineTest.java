@@ -24,6 +24,7 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,12 @@ class ApplyPipelineTest {
     private void startPipeline(long skippedSeqno) {
         store = new MemoryStore();
         skip = new EntrySkip(directory, skippedSeqno, List.of(4), () -> List.of(2, 3, 4));
+        try {
+            skip.appliedEntry.startRun(
+                    directory.resolve("volatile"), List.of(), new LogWatermark.Position(0, SKIPPED_SEQNO + 1));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         Engine.createFoundingState(store, new Configuration(1, List.of(new Configuration.Site(1, true, ""))), "");
         MemoryStore foundingStore = store;
         store = new MemoryStore();
@@ -212,9 +219,9 @@ class ApplyPipelineTest {
     }
 
     @Test
-    void archiveReadsASkippedEntryFromTheLogWithoutItsMessages() throws IOException {
+    void archiveReadsASkippedEntryFromTheLogWithoutItsMessages() {
         Entry entry = new Entry(SKIPPED_SEQNO, 0, 0, new Payload(1, 1, 1, false, BARRIER_PAYLOAD));
-        AppliedLog.DiskLog log = skip.withholdVotedEntries(directory, (_, _, _) -> List.of(entry));
+        AppliedLog.DiskLog log = skip.withholdVotedEntries((_, _, _) -> List.of(entry));
         assertThat(log.readEntries(SKIPPED_SEQNO, SKIPPED_SEQNO, 1000)).isEmpty();
 
         skip.skippedEntries.addEntry(entry);
@@ -229,8 +236,29 @@ class ApplyPipelineTest {
         pipeline.close();
         for (long appliedSeqno : List.of(SKIPPED_SEQNO, SKIPPED_SEQNO - 1)) {
             LogWatermark.Position position = new LogWatermark.Position(0, appliedSeqno);
-            new AppliedEntryFile(directory).recordMarks(List.of(new LogWatermark.Mark(position, position, false)));
+            new AppliedEntryFile(directory)
+                    .startRun(
+                            directory.resolve("volatile"),
+                            List.of(new LogWatermark.Mark(position, position, false)),
+                            position);
         }
+        new FailedEntryFile(directory).recordFailure(SKIPPED_SEQNO);
+        startPipeline(SKIPPED_SEQNO);
+        deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
+        skip.handleVote(2, Longs.toByteArray(SKIPPED_SEQNO));
+        skip.handleVote(3, Longs.toByteArray(SKIPPED_SEQNO));
+
+        assertThat(applyUntilFailure()).hasMessageContaining("an earlier run has applied engine.skip_seqno=13");
+    }
+
+    @Test
+    void refusesToSkipAPublishedEntryThatTheWatermarkLacks() {
+        pipeline.close();
+        startPipeline(0);
+        deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
+        pipeline.deliverUniform(SKIPPED_SEQNO);
+        waitForPublication(SKIPPED_SEQNO);
+        pipeline.close();
         new FailedEntryFile(directory).recordFailure(SKIPPED_SEQNO);
         startPipeline(SKIPPED_SEQNO);
         deliverThroughSkippedSeqno(BARRIER_PAYLOAD);
