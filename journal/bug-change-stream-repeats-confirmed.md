@@ -1,6 +1,6 @@
 # Confirmed transactions are sent again after a failure
 
-Status: open
+Status: open; fixed for each confirmation that has left its site
 
 Found by: the fault runs at full size.
 
@@ -9,10 +9,11 @@ Symptom: a consumer that resumes at the slot's position gets the transactions ag
 Cause: a confirmation is durable only once it is ordered, and the protocol does not acknowledge it. A site that dies before reading it
 cannot be told from a consumer that never sent it, so skipping those transactions would lose data. PostgreSQL has the same window.
 
-Fix: none is complete. A confirmation is now submitted within 20 ms, instead of with the next renewal up to 1 s later. A consumer that
+Fix: none is complete. A confirmation is now submitted at once, instead of with the next renewal up to 1 s later. Grouping them for 20 ms
+still repeated 2 of 20 transactions. A consumer that
 passes its own position gets each transaction once.
 
-Cost: up to 50 small messages a second for each slot.
+Cost: one small message for each confirmation, up to 1,000 a second for each slot.
 
-Test: `SlotFailoverTest.confirmationIsStoredWithinARoundTrip`, and `confirmationSurvivesAnImmediateFailureOfItsSite`, which is expected to
+Test: `SlotFailoverTest.confirmationSurvivesAFailureOfItsSiteAfterFiveMilliseconds`, and `confirmationSurvivesAnImmediateFailureOfItsSite`, which is expected to
 fail.

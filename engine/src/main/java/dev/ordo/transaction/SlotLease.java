@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class SlotLease {
     static final long RENEWAL_INTERVAL_MILLIS = SlotTable.LEASE_MILLIS / 4;
 
-    /** Groups a consumer's confirmations. One that is not ordered when its site fails is lost. */
-    private static final long CONFIRMATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** Groups confirmations in quick succession. Any other is sent at once, because a failure of the site loses an unsent one. */
+    private static final long MIN_CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final SiteServices site;
     private final String slotName;
@@ -23,6 +23,7 @@ public final class SlotLease {
     boolean hasStreamed;
 
     private long confirmedPosition;
+    private long submittedPosition;
     private boolean isConfirmationScheduled;
     private @Nullable CompletableFuture<?> release;
 
@@ -51,8 +52,7 @@ public final class SlotLease {
         }
         confirmedPosition = position;
         if (!isConfirmationScheduled) {
-            isConfirmationScheduled = true;
-            site.scheduler.schedule(this::sendConfirmation, CONFIRMATION_DELAY_NANOS);
+            sendConfirmation();
         }
     }
 
@@ -79,8 +79,10 @@ public final class SlotLease {
     }
 
     private synchronized void sendConfirmation() {
-        isConfirmationScheduled = false;
-        trySendRenewal();
+        isConfirmationScheduled = confirmedPosition > submittedPosition && trySendRenewal();
+        if (isConfirmationScheduled) {
+            site.scheduler.schedule(this::sendConfirmation, MIN_CONFIRMATION_INTERVAL_NANOS);
+        }
     }
 
     private boolean trySendRenewal() {
@@ -88,6 +90,7 @@ public final class SlotLease {
             return false;
         }
         site.submitter.send(createMessage(SlotTable.Action.RENEW));
+        submittedPosition = confirmedPosition;
         return true;
     }
 }

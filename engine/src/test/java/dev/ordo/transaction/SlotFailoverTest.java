@@ -11,6 +11,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.Snapshot;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,19 @@ class SlotFailoverTest {
     @Test
     void confirmationIsStoredWithinARoundTrip() {
         long position = confirmNewTransaction();
+        cluster.settle();
+        assertThat(readConfirmedPosition()).isEqualTo(position);
+    }
+
+    @Test
+    void confirmationSurvivesAFailureOfItsSiteAfterFiveMilliseconds() {
+        long position = confirmNewTransaction();
+        cluster.runFor(Duration.ofMillis(5));
+        site.setCutOff(true);
+        cluster.settle();
+        site.endEpoch();
+        site.restartAt(site.store.getPublishedSeqno());
+        site.setCutOff(false);
         cluster.settle();
         assertThat(readConfirmedPosition()).isEqualTo(position);
     }
