@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** An operator's changes of the configuration. Each method returns when this site has applied the change. */
 final class MembershipAdministration {
@@ -145,6 +146,15 @@ final class MembershipAdministration {
         host.forceConfiguration(survivorIds);
         awaitVersion(status.configuration().version() + 1);
         return "Recovered. " + consequences;
+    }
+
+    /** Returns a line {@code id=address} for each site that {@link #recoverMajority} would remove. */
+    String listUnreachableSites() {
+        BroadcastStatus status = host.getBroadcastStatus();
+        return status.configuration().sites().stream()
+                .filter(site -> !isReachable(status, site.id()))
+                .map(site -> site.id() + "=" + site.descriptor())
+                .collect(Collectors.joining("\n"));
     }
 
     /** Throws if any sign of a working majority appears within {@code duration}. Returns the status at its end. */

@@ -137,7 +137,11 @@ public final class Recovery implements AutoCloseable {
                 defineFunction(
                         "ordo_recover_majority",
                         List.of(Types.BOOL),
-                        arguments -> recovery.get().membership.recoverMajority((Boolean) arguments[0])));
+                        arguments -> recovery.get().membership.recoverMajority((Boolean) arguments[0])),
+                defineFunction(
+                        "ordo_list_unreachable_sites",
+                        List.of(),
+                        _ -> recovery.get().membership.listUnreachableSites()));
     }
 
     /** Begins to serve checkpoints and to take part in verifications. Call it before the first entry is applied. */

@@ -42,13 +42,8 @@ final class ConnectionOptions {
 
     /** Returns the text result of {@code function(arguments)}. The call works at a cut-off site too. */
     String callFunction(String function, Object... arguments) throws IOException, SQLException {
-        Endpoint endpoint = getEndpoint();
-        Properties properties = new Properties();
-        properties.setProperty("user", endpoint.user());
-        properties.setProperty("password", endpoint.password());
-        properties.setProperty("options", "-c ordo.read_mode=stale");
         String sql = "SELECT %s(%s)".formatted(function, String.join(", ", Collections.nCopies(arguments.length, "?")));
-        try (Connection connection = DriverManager.getConnection(endpoint.url(), properties);
+        try (Connection connection = openConnection(getEndpoint());
                 PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int index = 0; index < arguments.length; index++) {
                 statement.setObject(index + 1, arguments[index]);
@@ -60,7 +55,15 @@ final class ConnectionOptions {
         }
     }
 
-    private Endpoint getEndpoint() throws IOException {
+    static Connection openConnection(Endpoint endpoint) throws SQLException {
+        Properties properties = new Properties();
+        properties.setProperty("user", endpoint.user());
+        properties.setProperty("password", endpoint.password());
+        properties.setProperty("options", "-c ordo.read_mode=stale");
+        return DriverManager.getConnection(endpoint.url(), properties);
+    }
+
+    Endpoint getEndpoint() throws IOException {
         if (url != null && clusterDirectory == null && siteId == null) {
             return Endpoint.createWithEnvironmentPassword(url, user);
         }

@@ -91,7 +91,9 @@ public final class SiteCommand {
             @Option(names = "--accept-data-loss", description = "Removes all unreachable sites.")
                     boolean acceptsDataLoss)
             throws IOException, SQLException {
-        printLine(connection.callFunction("ordo_recover_majority", acceptsDataLoss));
+        String description = connection.callFunction("ordo_recover_majority", false);
+        LostSiteCheck.checkSitesAreLost(connection);
+        printLine(acceptsDataLoss ? connection.callFunction("ordo_recover_majority", true) : description);
         return acceptsDataLoss ? 0 : 1;
     }
 
