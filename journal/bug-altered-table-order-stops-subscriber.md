@@ -9,7 +9,7 @@ first update.
 
 Cause: [the order](bug-change-stream-order-stops-subscriber.md) compared only the values of an index's columns.
 
-Fix: `UniqueEntries` also compares the entries of such an index before and after the transaction.
+Fix: `SubscriberConstraints` also compares the entries of such an index before and after the transaction.
 
 Cost: none. An index that the same transaction creates has no old entries, so only its columns are compared.
 

@@ -12,7 +12,6 @@ constraint.
 
 Fix: it counts as one.
 
-What remains, as in 0.2.0 and without a test: a subscriber stops if unique values move in a transaction that replaces a partial or
-expression index under another name, or that drops the index and adds a constraint.
+[A dropped or replaced index](bug-replaced-index-stops-subscriber.md) needed a further fix.
 
 Test: `ChangeSenderTest.newNotNullColumnIsSentWithoutItsIntermediateNull`.

@@ -11,9 +11,8 @@ Cause: [the order of net changes](bug-altered-table-order-stops-subscriber.md) k
 resolve a swap only by deletions.
 
 Fix: after a swap or a dropped index, the writes keep their original order, unless the transaction adds a constraint. An index is also
-matched by its name, and a partial one by its values.
+matched by its definition, and a partial one by its values.
 
-Cost: beside a new constraint, a swap is sent as deletions and insertions, which reset a subscriber's own columns. If a publication omits
-those, it still stops a subscriber with that index.
+[Swaps](bug-swap-resets-subscriber-columns.md) needed a further fix.
 
 Test: `ChangeSenderTest.swapKeepsItsIntermediateRowsIfNoConstraintIsAdded` and `netChangesSatisfyAPartialIndexThatIsBuiltAgain`.

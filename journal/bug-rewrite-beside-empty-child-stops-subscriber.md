@@ -11,8 +11,7 @@ Cause: the sender removed only the rewritten table from the truncation.
 Fix: it keeps an empty table only if that refers to one that is truncated. A conversion that shifts a unique column stopped a
 subscriber too, so `RewriteDifference` sends each update after those that free its new values.
 
-Cost: rows that swap their values are sent as deletions and insertions. If a publication omits those and `truncate`, only updates are left,
-which need the same USING at the subscriber first.
+[Swaps](bug-swap-resets-subscriber-columns.md) needed a further fix.
 
 Test: `ChangeSenderTest.rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable`, `rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`
-and `rewriteThatSwapsUniqueValuesDeletesTheirRowsFirst`.
+and `rewriteThatSwapsUniqueValuesDeletesNoRow`.

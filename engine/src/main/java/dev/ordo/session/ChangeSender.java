@@ -76,7 +76,7 @@ public final class ChangeSender {
     /** The current transaction's rewrites that are sent as updates or, as in PostgreSQL, not at all. */
     private final Map<Integer, StreamRecord.Rewrite> untruncatedRewritesByOid = new HashMap<>();
 
-    /** Its other rewrites, whose deletions a truncation replaces. */
+    /** Its other rewrites, whose deletions and temporary updates a truncation replaces. */
     private final Set<Integer> truncatedRewriteOids = new HashSet<>();
 
     /** The tables that the current transaction redefines, and those of them that it sends without their new primary key. */
@@ -282,7 +282,7 @@ public final class ChangeSender {
                 }
                 case StreamRecord.RewriteEnd(int tableOid) -> untruncatedRewritesByOid.remove(tableOid);
                 case StreamRecord.RowChange change
-                when change.operation() == Publication.Operation.DELETE -> {
+                when change.operation() != Publication.Operation.INSERT -> {
                     if (!truncatedRewriteOids.contains(change.tableOid())) {
                         sendChange(change, position, part, partBytes, snapshot);
                     }

@@ -30,7 +30,9 @@ public final class CapturedRewrites {
         /** The row whose key follows has no copy. */
         DELETED_ROW,
         /** Its further writes are not copies. */
-        NEW_ROWS;
+        NEW_ROWS,
+        /** The next write is a temporary version of a copy, which only a consumer that keeps its old rows needs. */
+        TEMPORARY_ROW;
 
         public byte[] createKey(int tableOid, byte... rowKey) {
             return new ByteWriter()
@@ -48,11 +50,18 @@ public final class CapturedRewrites {
     final Set<Integer> resentTableOids = new TreeSet<>();
     final Set<Integer> emptiedTableOids = new TreeSet<>();
 
+    private boolean isNextWriteTemporary;
+
+    /** Whether the write that was examined last follows {@link Marker#TEMPORARY_ROW}. */
+    boolean isWriteTemporary;
+
     CapturedRewrites() {}
 
     /** Returns the record that belongs at the position of write, or null. */
     @Nullable
     StreamRecord examineWrite(Write write) {
+        isWriteTemporary = isNextWriteTemporary;
+        isNextWriteTemporary = false;
         if (Arrays.mismatch(write.key(), PREFIX) != PREFIX.length) {
             return null;
         }
@@ -63,6 +72,7 @@ public final class CapturedRewrites {
             case COPIED_WITH_SAME_KEYS -> keepsKeysByTableOid.put(tableOid, true);
             case RESENT -> resentTableOids.add(tableOid);
             case EMPTIED -> emptiedTableOids.add(tableOid);
+            case TEMPORARY_ROW -> isNextWriteTemporary = true;
             case DELETED_ROW -> {
                 return new StreamRecord.RowChange(
                         Publication.Operation.DELETE, tableOid, in.readBytes(in.remaining()), new byte[0], new byte[0]);

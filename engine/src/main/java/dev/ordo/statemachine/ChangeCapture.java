@@ -202,7 +202,7 @@ final class ChangeCapture {
     /** Returns null if there is no row, and no bytes if its value is not needed. A certified read spares the disk. */
     private byte @Nullable [] readOldValue(CapturedTables.Entry entry, byte[] key, List<Read> validReads) {
         if (!replacedTableOids.isEmpty() && replacedTableOids.contains(entry.getOid())) {
-            return null;
+            return rewrites.isWriteTemporary ? CapturedTables.NO_VALUE : null;
         }
         Read read = entry.findSufficientRead(key, validReads);
         if (read != null && !writer.mayHaveChanged(key, entrySeqno - 1)) {

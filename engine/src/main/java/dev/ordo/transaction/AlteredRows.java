@@ -26,19 +26,23 @@ final class AlteredRows {
      * needs all its writes in their original order.
      */
     static @Nullable List<Write> orderWrites(
-            RecordingTransaction transaction, Table oldTable, Table table, List<Publication> publications) {
+            RecordingTransaction transaction,
+            OriginContext context,
+            Table oldTable,
+            Table table,
+            List<Publication> publications) {
         List<Write> writes = ReferencingTables.listWrites(transaction, table.storageId());
         if (writes.isEmpty()) {
             return List.of();
         }
         boolean acceptsIntermediateRows = !addsConstraint(oldTable, table);
         if (acceptsIntermediateRows
-                && UpdateOrder.listUniqueIndexes(oldTable).stream()
+                && SubscriberConstraints.listUniqueIndexes(oldTable).stream()
                         .anyMatch(index -> table.findMember(index.oid()) == null)) {
             return null;
         }
-        UpdateOrder order = new UpdateOrder(transaction, oldTable, table);
-        if (!order.hasUniqueIndexes()) {
+        UpdateOrder order = new UpdateOrder(transaction, context, oldTable, table);
+        if (order.constraints.getKeyCount() == 0) {
             return List.of();
         }
         Map<byte[], Write> writesByKey = new TreeMap<>(Arrays::compareUnsigned);
@@ -58,14 +62,17 @@ final class AlteredRows {
             } else {
                 order.addUpdate(
                         write,
-                        order.hashUniqueValues(table, write.key(), layout.decodeRow(write.key(), oldRow.value()), true),
-                        order.hashUniqueValues(table, write.key(), layout.decodeRow(write.key(), value), false));
+                        order.constraints.hashUniqueValues(table, layout.decodeRow(write.key(), oldRow.value())),
+                        order.constraints.hashUniqueValues(table, layout.decodeRow(write.key(), value)));
             }
         }
-        List<Write> updates = order.removeAcyclicUpdates();
-        if (acceptsIntermediateRows && !order.listCyclicUpdates().isEmpty()) {
+        boolean hasCycle = order.orderAcyclicUpdates();
+        if (acceptsIntermediateRows && hasCycle) {
             return null;
         }
+        List<Write> updates = order.completeOrder().stream()
+                .map(UpdateOrder.OrderedWrite::write)
+                .toList();
         for (Write write : order.listCyclicUpdates()) {
             if (UpdateOrder.canSplitUpdates(publications)) {
                 deletions.add(new Write(write.key(), null, null));
@@ -81,7 +88,7 @@ final class AlteredRows {
                 .filter(Column::notNull)
                 .map(Column::id)
                 .collect(Collectors.toSet());
-        return Stream.concat(table.checks().stream(), UpdateOrder.listUniqueIndexes(table).stream())
+        return Stream.concat(table.checks().stream(), SubscriberConstraints.listUniqueIndexes(table).stream())
                         .anyMatch(member -> oldTable.findMember(member.oid()) == null)
                 || table.columns().stream()
                         .filter(Column::notNull)

@@ -42,7 +42,7 @@ final class Committer {
         }
         if (transaction.hasStructuralWrites()) {
             transaction.catalogReads.invalidateDependents();
-            new PublishedWrites(site, transaction).prepareWrites();
+            new PublishedWrites(connection, transaction).prepareWrites();
         }
         transaction.endTrailingStep();
         ReadSetCheck readSetCheck = new ReadSetCheck(transaction);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class PublishedWrites {
     private final SiteServices site;
     private final RecordingTransaction transaction;
+    private final OriginContext context;
     private final int clusterVersion;
     private final Catalog oldCatalog;
     private final Catalog newCatalog;
@@ -40,8 +41,9 @@ final class PublishedWrites {
 
     private final List<Table> truncatedTables = new ArrayList<>();
 
-    PublishedWrites(SiteServices site, RecordingTransaction transaction) {
-        this.site = site;
+    PublishedWrites(Connection connection, RecordingTransaction transaction) {
+        this.site = connection.site;
+        this.context = new OriginContext(connection);
         this.transaction = transaction;
         this.clusterVersion = site.stateMachine.getClusterVersion();
         this.oldCatalog = transaction.loadCommittedCatalog();
@@ -55,6 +57,14 @@ final class PublishedWrites {
 
     /** Marks the rewritten tables, and names the unaltered ones as those whose writes keep their order. Throws 0A000 if a consumer could not follow. */
     void prepareWrites() {
+        try {
+            markTables();
+        } finally {
+            site.memory.release(context.takeReservedByteCount());
+        }
+    }
+
+    private void markTables() {
         transaction.orderedStorageIds = new HashSet<>();
         transaction.orderedWrites = new ArrayList<>();
         transaction.setReadMode(ReadMode.BLOCKING);
@@ -66,7 +76,11 @@ final class PublishedWrites {
                     List<Write> netWrites = oldTable.equals(table)
                             ? null
                             : AlteredRows.orderWrites(
-                                    transaction, oldTable, table, Publication.listByTable(newCatalog, table.oid()));
+                                    transaction,
+                                    context,
+                                    oldTable,
+                                    table,
+                                    Publication.listByTable(newCatalog, table.oid()));
                     if (netWrites == null) {
                         transaction.orderedStorageIds.add(table.storageId());
                     } else {
@@ -167,7 +181,8 @@ final class PublishedWrites {
         }
         MemoryReservation memory = new MemoryReservation(site.memory);
         try {
-            return new RewriteDifference(transaction, oldTable, table, publications).orderWrites(changedKeys, memory);
+            return new RewriteDifference(transaction, context, oldTable, table, publications)
+                    .orderWrites(changedKeys, memory);
         } finally {
             memory.resize(0);
         }

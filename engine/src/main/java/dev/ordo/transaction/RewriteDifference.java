@@ -48,13 +48,18 @@ final class RewriteDifference {
     private final List<Publication> publications;
     private final UpdateOrder order;
 
-    RewriteDifference(RecordingTransaction transaction, Table oldTable, Table table, List<Publication> publications) {
+    RewriteDifference(
+            RecordingTransaction transaction,
+            OriginContext context,
+            Table oldTable,
+            Table table,
+            List<Publication> publications) {
         this.transaction = transaction;
         this.committedState = new BufferedTransaction(transaction.getSnapshot(), ReadMode.BLOCKING);
         this.oldTable = oldTable;
         this.table = table;
         this.publications = publications;
-        this.order = new UpdateOrder(transaction, oldTable, table);
+        this.order = new UpdateOrder(transaction, context, oldTable, table);
     }
 
     /**
@@ -91,17 +96,24 @@ final class RewriteDifference {
             }
         });
         List<byte[]> deletedKeys = new ArrayList<>();
-        unmatchedRows.values().forEach(row -> deletedKeys.add(moveToNewStorage(row.write.key())));
+        unmatchedRows.values().forEach(row -> deletedKeys.add(moveToStorage(row.write.key(), table)));
 
         // A subscriber may or may not have converted its own keys, so those that a conversion has changed name no row.
         Set<byte[]> writtenKeys = new TreeSet<>(Arrays::compareUnsigned);
-        changedKeys.forEach(key -> writtenKeys.add(moveToNewStorage(key)));
+        changedKeys.forEach(key -> writtenKeys.add(moveToStorage(key, table)));
         if (!insertions.stream().map(Write::key).allMatch(writtenKeys::contains)
                 || !writtenKeys.containsAll(deletedKeys)
                 || !(deletedKeys.isEmpty() || hasSameKeyEncoding())) {
             return null;
         }
-        List<Write> updates = order.removeAcyclicUpdates();
+        order.orderAcyclicUpdates();
+        List<Write> updates = new ArrayList<>();
+        for (UpdateOrder.OrderedWrite update : order.completeOrder()) {
+            if (update.isTemporary()) {
+                updates.add(new Write(Marker.TEMPORARY_ROW.createKey(table.oid()), null, null));
+            }
+            updates.add(update.write());
+        }
         List<Write> cyclicUpdates = order.listCyclicUpdates();
         if (CapturedTables.isIdentityInKey(table) && UpdateOrder.canSplitUpdates(publications)) {
             cyclicUpdates.forEach(write -> deletedKeys.add(write.key()));
@@ -156,7 +168,7 @@ final class RewriteDifference {
         return primaryKey == null ? List.of() : primaryKey.getColumnIds();
     }
 
-    private byte[] moveToNewStorage(byte[] key) {
+    static byte[] moveToStorage(byte[] key, Table table) {
         int prefixLength = TableLayout.encodePrefix(TableWatches.getStorageId(key)).length;
         return Bytes.concat(
                 TableLayout.encodePrefix(table.storageId()), Arrays.copyOfRange(key, prefixLength, key.length));
@@ -182,8 +194,8 @@ final class RewriteDifference {
                 @Nullable Object[] values = layout.decodeRow(rows.getKey(), rows.getValue());
                 consumer.accept(new Row(
                         new Write(rows.getKey(), isOld ? null : rows.getValue(), null),
-                        UpdateOrder.hashValues(version, primaryKeyIds, values),
-                        order.hashUniqueValues(version, rows.getKey(), values, isOld)));
+                        SubscriberConstraints.hashColumns(version, primaryKeyIds, values),
+                        order.constraints.hashUniqueValues(version, values)));
             }
         }
     }

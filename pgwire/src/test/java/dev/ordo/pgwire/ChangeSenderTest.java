@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a consumer of the change stream receives. */
@@ -215,14 +216,65 @@ class ChangeSenderTest extends ServerFixture {
     }
 
     @Test
-    void rewriteThatSwapsUniqueValuesDeletesTheirRowsFirst() throws IOException {
+    void rewriteThatSwapsUniqueValuesDeletesNoRow() throws IOException {
         createReferencingRow();
         runTransactions(
                 "ALTER TABLE seats ADD UNIQUE (sold)",
                 "INSERT INTO seats VALUES (2, 1), (3, 2)",
                 "ALTER TABLE seats ALTER sold TYPE int USING 2 - sold");
         readTransaction();
-        assertThat(readTransaction()).containsExactly("D 1", "D 3", "U 2 1", "I 1 2", "I 3 0");
+        assertThat(readTransaction()).containsExactly("U 2 1", "U 1 3", "U 3 0", "U 1 2");
+    }
+
+    @Test
+    void truncatedRewriteHasNoTemporaryRow() throws IOException {
+        runTransactions(
+                "ALTER TABLE seats ADD UNIQUE (sold); CREATE PUBLICATION audit FOR TABLE seats WITH (publish = 'update')",
+                "INSERT INTO seats VALUES (2, 1)",
+                "ALTER TABLE seats ALTER sold TYPE int USING 1 - sold");
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("T tableCount=1", "I 2 0", "I 1 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sold < 100 | U 1 10, U 2 0, U 1 1
+            sold < 2   | U 1 -1, U 2 0, U 1 1
+            sold IN (0, 1) | D 1, U 2 0, I 1 1
+            """)
+    void swapBesideANewCheckDeletesARowOnlyIfNoValueIsFree(String check, String expectedChanges) throws IOException {
+        runTransactions(
+                "ALTER TABLE seats ADD UNIQUE (sold)",
+                "INSERT INTO seats VALUES (2, 1)",
+                "UPDATE seats SET sold = sold + 10; UPDATE seats SET sold = 11 - sold; ALTER TABLE seats ADD CHECK (%s)"
+                        .formatted(check));
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly(expectedChanges.split(", ", -1));
+    }
+
+    @Test
+    void swapBesideAReplacedIndexAvoidsTheValuesOfUnchangedRows() throws IOException {
+        runTransactions(
+                "CREATE UNIQUE INDEX by_sold ON seats (sold); ALTER PUBLICATION sales SET (publish = 'update')",
+                "INSERT INTO seats VALUES (2, 1), (3, 2)",
+                "DROP INDEX by_sold; UPDATE seats SET sold = 1 - sold WHERE id < 3; CREATE UNIQUE INDEX ON seats (sold, id)");
+        startStream("sales");
+        assertThat(readTransaction()).containsExactly("U 1 3", "U 2 0", "U 1 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE UNIQUE INDEX ON seats (abs(sold))", "ALTER TABLE seats ADD CHECK (id > 0)"})
+    void netChangesSatisfyADroppedIndex(String ddl) throws IOException {
+        runTransactions(
+                "CREATE UNIQUE INDEX by_sold ON seats (abs(sold))",
+                "INSERT INTO seats VALUES (2, 1)",
+                "UPDATE seats SET sold = 2 WHERE id = 2; UPDATE seats SET sold = -1 WHERE id = 1; DROP INDEX by_sold; "
+                        + ddl);
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("U 2 2", "U 1 -1");
     }
 
     @ParameterizedTest
@@ -258,7 +310,7 @@ class ChangeSenderTest extends ServerFixture {
                 INSERT INTO seats VALUES (0, 0); ALTER TABLE seats ADD CHECK (sold >= 0)""");
         startStream("sales");
         readTransaction();
-        assertThat(readTransaction()).containsExactly("D 3", "D 4", "D 5", "U 2 2", "U 1 1", "I 0 0", "I 4 8", "I 5 7");
+        assertThat(readTransaction()).containsExactly("D 3", "U 2 2", "U 1 1", "U 4 9", "U 5 7", "U 4 8", "I 0 0");
     }
 
     @ParameterizedTest

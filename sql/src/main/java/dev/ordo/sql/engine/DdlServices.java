@@ -179,7 +179,7 @@ final class DdlServices implements DdlSupport {
     }
 
     /** The functions in a table's definition are its owner's choice, so they get neither the privileges of another role nor a lasting effect on its settings. */
-    private <T extends @Nullable Object> T runAsTableOwner(Catalog catalog, Table table, Supplier<T> action) {
+    <T extends @Nullable Object> T runAsTableOwner(Catalog catalog, Table table, Supplier<T> action) {
         Runnable settingsRestoration = execution.saveSettings();
         try {
             return execution.runAs(catalog.getRole(table.header().ownerOid()).name(), null, true, action);

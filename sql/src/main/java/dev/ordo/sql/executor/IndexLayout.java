@@ -70,6 +70,11 @@ public final class IndexLayout {
         return values == null ? null : encodeEntry(values, rowKey);
     }
 
+    /** Returns the key values of the row in rowFrame, or null if a partial index omits it. */
+    public @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame) {
+        return evaluateKeys(rowFrame, predicate);
+    }
+
     /** Returns null if filter rejects the row. An index's functions need no EXECUTE, because a deletion evaluates them too. */
     private @Nullable Object @Nullable [] evaluateKeys(Frame rowFrame, @Nullable Scalar filter) {
         rowFrame.execution.isMaintainingIndex = true;
@@ -95,7 +100,7 @@ public final class IndexLayout {
     }
 
     /** Returns the key under which this unique index would hold the row in rowFrame, or null if none can conflict. */
-    byte @Nullable [] findUniqueKey(Frame rowFrame) {
+    public byte @Nullable [] findUniqueKey(Frame rowFrame) {
         @Nullable Object[] values = evaluateKeys(rowFrame, predicate);
         return values == null || Call.hasNull(values)
                 ? null

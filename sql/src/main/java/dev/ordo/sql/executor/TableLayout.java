@@ -123,7 +123,7 @@ public final class TableLayout {
         KeyCodec.encode(out, key.type(), value, key.descending(), key.nullsFirst());
     }
 
-    byte[] encodeValue(@Nullable Object[] row) {
+    public byte[] encodeValue(@Nullable Object[] row) {
         return codec.encode(row);
     }
 

@@ -75,6 +75,10 @@ public final class TableWriter {
         this.incomingKeys = incomingKeys.toArray(new ForeignKeyLink[0]);
     }
 
+    public List<Check> getChecks() {
+        return List.of(checks);
+    }
+
     public List<Generation> getGenerations() {
         return List.of(generations);
     }

@@ -1,0 +1,119 @@
+package dev.ordo.sql.engine;
+
+import com.google.common.base.Suppliers;
+import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.catalog.Column;
+import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.Frame;
+import dev.ordo.sql.executor.IndexLayout;
+import dev.ordo.sql.executor.TableWriter;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
+import dev.ordo.sql.planner.TableCompiler;
+import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.Modifiers;
+import dev.ordo.sql.type.Numerics;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the constraints of one version of a table on rows that it does not store. It runs as the table's owner, and cannot write. */
+public final class RowConstraints {
+    private final Table table;
+    private final Execution execution;
+    private final DdlServices services;
+    private final Supplier<TableWriter> writer;
+
+    /** The catalog of transaction has table. */
+    public RowConstraints(SqlEngine engine, Table table, KeyValueTransaction transaction, ExecutionContext context) {
+        this.table = table;
+        this.execution = engine.createExecution(transaction, context);
+        this.services = new DdlServices(engine, execution);
+        this.writer = Suppliers.memoize(
+                () -> TableCompiler.compileWriter(engine.getPlans().getEnvironment(execution), table, false));
+    }
+
+    public Table getTable() {
+        return table;
+    }
+
+    /** Returns the key values of row in index, or null if its predicate omits row or an expression fails. */
+    public @Nullable Object @Nullable [] evaluateKey(Index index, @Nullable Object[] row) {
+        return this.<@Nullable Object @Nullable []>tryEvaluate(
+                () -> getLayout(index).evaluateKeys(Frame.forRow(execution, row)), null);
+    }
+
+    /** Returns whether the stored unique index would accept row as a further row. */
+    public boolean isKeyFree(Index index, @Nullable Object[] row) {
+        return tryEvaluate(
+                () -> {
+                    byte[] key = getLayout(index).findUniqueKey(Frame.forRow(execution, row));
+                    return key == null || !execution.getTransaction().exists(key);
+                },
+                false);
+    }
+
+    /** Computes the generated columns of row. Returns false if that fails. */
+    public boolean tryGenerateColumns(@Nullable Object[] row) {
+        return tryEvaluate(
+                () -> {
+                    for (TableWriter.Generation generation : writer.get().getGenerations()) {
+                        row[generation.columnIndex()] = generation.expression().evaluate(Frame.forRow(execution, row));
+                    }
+                    return true;
+                },
+                false);
+    }
+
+    /** Returns whether the changed values fit their columns, and changedRow satisfies each check that row does. */
+    public boolean acceptsChange(@Nullable Object[] row, @Nullable Object[] changedRow) {
+        for (int index = 0; index < row.length; index++) {
+            if (!Objects.deepEquals(row[index], changedRow[index])
+                    && !fitsColumn(table.columns().get(index), changedRow[index])) {
+                return false;
+            }
+        }
+        return tryEvaluate(
+                () -> writer.get().getChecks().stream()
+                        .allMatch(check -> satisfiesCheck(check, changedRow) || !satisfiesCheck(check, row)),
+                false);
+    }
+
+    private boolean satisfiesCheck(TableWriter.Check check, @Nullable Object[] row) {
+        return tryEvaluate(
+                () -> !Objects.equals(check.condition().evaluate(Frame.forRow(execution, row)), false), false);
+    }
+
+    private static boolean fitsColumn(Column column, @Nullable Object value) {
+        if (value == null) {
+            return !column.notNull();
+        }
+        try {
+            Object fittedValue = switch (column.type().kind()) {
+                case INTEGER -> Numerics.checkInteger(column.type(), (Long) value);
+                case DATE -> DateTimes.checkDate((Long) value);
+                case TIMESTAMP, TIMESTAMPTZ ->
+                    Modifiers.apply(column.type(), DateTimes.checkTimestamp((Long) value), false);
+                default -> Modifiers.apply(column.type(), value, false);
+            };
+            return fittedValue.equals(value);
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    private IndexLayout getLayout(Index index) {
+        return writer.get().getIndexes().get(table.indexes().indexOf(index));
+    }
+
+    private <T extends @Nullable Object> T tryEvaluate(Supplier<T> action, T failureResult) {
+        try {
+            return services.<T>runAsTableOwner(
+                    execution.getCatalog(), table, () -> execution.<T>runAs(null, null, false, action));
+        } catch (SqlException _) {
+            return failureResult;
+        }
+    }
+}
