@@ -4,6 +4,7 @@ import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.storage.VersionedValue;
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ public class BufferedTransaction implements KeyValueTransaction {
 
     /** Called when the writes after the first writeCount are undone. */
     protected void handleRollback(int writeCount) {}
+
+    /** Returns the stored state if it is a snapshot, and otherwise null. */
+    public final @Nullable Snapshot findStoredSnapshot() {
+        return state instanceof Snapshot snapshot ? snapshot : null;
+    }
 
     /** Replaces the stored state under the writes. Open cursors keep theirs. */
     protected final void setState(StoreReader state) {

@@ -33,6 +33,7 @@ import dev.ordo.statemachine.SessionEffects.Notice;
 import dev.ordo.statemachine.StatementDefinition;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.WouldBlockException;
 import dev.ordo.transaction.activity.HeapEstimates;
 import dev.ordo.transaction.activity.StatementTexts;
@@ -546,6 +547,17 @@ final class OriginContext implements ExecutionContext {
                 connection.lastSequenceOid = lastOid;
             };
         }
+    }
+
+    @Override
+    public @Nullable CommittedState openCommittedState() {
+        Snapshot snapshot = transaction instanceof RecordingTransaction recording
+                ? recording.getSnapshot()
+                : transaction instanceof BufferedTransaction buffered ? buffered.findStoredSnapshot() : null;
+        ReadMode mode = isNonBlocking ? ReadMode.NON_BLOCKING : ReadMode.BLOCKING;
+        return snapshot == null
+                ? null
+                : new CommittedState(new BufferedTransaction(snapshot, mode), snapshot.getSeqno());
     }
 
     private @Nullable Sequence findInSnapshot(Sequence sequence, RecordingTransaction recording) {

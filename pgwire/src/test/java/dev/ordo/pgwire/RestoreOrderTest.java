@@ -2,7 +2,6 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +106,8 @@ class RestoreOrderTest extends ServerFixture {
                 CREATE FUNCTION shop.count_seats() RETURNS bigint SECURITY DEFINER RETURN (SELECT count(*) FROM seats);
                 CREATE FUNCTION read_count() RETURNS bigint RETURN shop.count_seats();
                 CREATE FUNCTION shop.get_count(n bigint DEFAULT shop.count_seats()) RETURNS bigint RETURN n;
-                CREATE FUNCTION read_default() RETURNS bigint RETURN shop.get_count()""");
+                CREATE FUNCTION read_default() RETURNS bigint RETURN shop.get_count();
+                ALTER FUNCTION read_count OWNER TO app; ALTER FUNCTION read_default OWNER TO app""");
         assertThat(client.query("SET ROLE app; SELECT read_default()")).contains("E:42501");
         assertThat(client.query("SET ROLE app; SELECT read_count()")).contains("E:42501");
     }
@@ -210,7 +210,28 @@ class RestoreOrderTest extends ServerFixture {
     void ownerRestoresDumpedInsertionsIntoATableThatHasTheExpression() throws IOException {
         client.queryRows("ALTER TABLE seats ALTER sold SET EXPRESSION AS (id + 5) NOT VALID; SET search_path = ''");
         List<String> answer = client.query("INSERT INTO public.seats VALUES (2, 1)");
-        ExpectedFailure.assertStillFails("428C9", () -> assertThat(answer).contains("C:INSERT 0 1"));
+        assertThat(answer).contains("C:INSERT 0 1");
+        client.queryRows("INSERT INTO public.seats (sold, id) VALUES (2, 3), (3, 4) ON CONFLICT DO NOTHING");
+        client.queryRows("INSERT INTO public.seats VALUES (5, DEFAULT)");
+        assertThat(client.queryRows("SELECT sold FROM public.seats WHERE id > 1 ORDER BY id"))
+                .containsExactly("1", "2", "3", "10");
+        assertThat(client.query("RESET search_path; INSERT INTO public.seats VALUES (6, 1)"))
+                .contains("E:428C9");
+    }
+
+    @Test
+    void restoreComputesAValueThatAnUnvalidatedCheckRefuses() throws IOException {
+        client.queryRows("""
+                ALTER TABLE seats ADD new_sold numeric, ALTER new_sold SET EXPRESSION AS (sold::numeric) NOT VALID;
+                ALTER TABLE seats ADD CHECK (new_sold IS NOT DISTINCT FROM sold) NOT VALID; SET search_path = ''""");
+        assertThat(client.add('Q', "COPY public.seats (id, sold, new_sold) FROM stdin")
+                        .copyData("2\t1\t\\N\n")
+                        .add('c')
+                        .readUntilReady())
+                .contains("C:COPY 1");
+        client.queryRows("INSERT INTO public.seats VALUES (3, 2, NULL)");
+        assertThat(client.queryRows("SELECT new_sold FROM public.seats WHERE id > 1 ORDER BY id"))
+                .containsExactly("1", "2");
     }
 
     private static List<String> listCopiedColumns(WireClient session) throws IOException {

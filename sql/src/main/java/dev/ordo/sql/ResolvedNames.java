@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     the object's name, so two texts of one structure mean the same if their targets are equal
  * @param operators each operator, with as much of its operand types as its result depends on
  * @param rowTypeOids the relation of each cast to a row type
- * @param objectLiterals the values of the literals of type regclass or of an enum type
+ * @param objectLiterals the values of the literals of type regclass, regtype, regproc or regprocedure, or of an enum type
  * @param literalTypes the type that each quoted literal is parsed as
  * @param fields the column that each field selection from a row type reads
  * @param implicitInsertColumns the columns that each INSERT without a column list fills, by the offset of its table

@@ -38,6 +38,8 @@ public final class TestDatabase implements ExecutionContext {
     private boolean isInTransactionBlock;
     private SpillSpace spillSpace = new InMemorySpillSpace(Long.MAX_VALUE);
     private long lastRowId;
+    private int clusterVersion = ExecutionContext.super.getClusterVersion();
+    private long snapshotSeqno;
     private long chargedRowCount;
     private long rowBudget = 200_000_000;
 
@@ -153,6 +155,25 @@ public final class TestDatabase implements ExecutionContext {
     @Override
     public List<String> getSearchPath() {
         return searchPath;
+    }
+
+    /** The state includes the own writes, and each call counts as a later snapshot. */
+    @Override
+    public CommittedState openCommittedState() {
+        return new CommittedState(transaction, snapshotSeqno++);
+    }
+
+    public void setClusterVersion(int version) {
+        clusterVersion = version;
+    }
+
+    @Override
+    public int getClusterVersion() {
+        return clusterVersion;
+    }
+
+    public void setSnapshotSeqno(long seqno) {
+        snapshotSeqno = seqno;
     }
 
     @Override

@@ -7,6 +7,8 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * What one role may do under one catalog. A superuser may do everything, and an owner has all
@@ -23,12 +25,19 @@ public final class AccessControl {
 
     private final boolean checksObjects;
 
+    private final Predicate<SchemaObject> needsNoUsage;
+
     public AccessControl(Catalog catalog, Role role) {
         this(catalog, role, true);
     }
 
     /** Without checksObjects, {@link #checkPrivilege(SchemaObject, Privilege)} checks only the schema. */
     public AccessControl(Catalog catalog, Role role, boolean checksObjects) {
+        this(catalog, role, checksObjects, _ -> false);
+    }
+
+    private AccessControl(Catalog catalog, Role role, boolean checksObjects, Predicate<SchemaObject> needsNoUsage) {
+        this.needsNoUsage = needsNoUsage;
         this.checksObjects = checksObjects;
         this.catalog = catalog;
         this.role = role;
@@ -50,6 +59,17 @@ public final class AccessControl {
             case EnumDefinition _ -> "type";
             case Routine routine -> routine.isProcedure() ? "procedure" : "function";
         };
+    }
+
+    /** Returns the privileges in a RETURN or BEGIN ATOMIC body of routine, whose names its owner has resolved. */
+    public AccessControl withSchemaUsageOfOwner(Routine routine, BooleanSupplier isEnabled) {
+        return catalog.findObject(routine.header().ownerOid()) instanceof Role owner
+                ? new AccessControl(
+                        catalog,
+                        role,
+                        checksObjects,
+                        object -> new AccessControl(catalog, owner).hasSchemaUsage(object) && isEnabled.getAsBoolean())
+                : this;
     }
 
     public Role getRole() {
@@ -112,7 +132,7 @@ public final class AccessControl {
 
     /** Returns whether the role may refer to {@code object} by name. */
     public boolean hasSchemaUsage(SchemaObject object) {
-        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE) || needsNoUsage.test(object);
     }
 
     /** Returns false if a schema called name exists, and the role lacks USAGE on it. */
@@ -122,7 +142,9 @@ public final class AccessControl {
     }
 
     public void checkSchemaUsage(SchemaObject object) {
-        checkPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+        if (!hasSchemaUsage(object)) {
+            checkPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+        }
     }
 
     public void checkPrivilege(Schema schema, Privilege privilege) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue in text format, the value of the column in rows stored before ADD COLUMN;
  *     null for NULL
  * @param escrow null unless it is an escrow column
+ * @param hasConvertedValues whether rows may hold values that generation has computed for an earlier type
  */
 public record Column(
         int id,
@@ -25,7 +26,8 @@ public record Column(
         @Nullable SourceExpression generation,
         Identity identity,
         @Nullable String missingValue,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Escrow escrow) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Escrow escrow,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasConvertedValues) {
     /** Whether an escrow column must have a CHECK constraint. */
     public enum Escrow {
         CHECKED,
@@ -49,34 +51,100 @@ public record Column(
 
     /** Creates a nullable column without a default. */
     public static Column of(int id, String name, SqlType type) {
-        return new Column(id, name, type, false, null, null, Identity.NONE, null, null);
+        return new Column(id, name, type, false, null, null, Identity.NONE, null, null, false);
     }
 
     public Column withName(String newName) {
-        return new Column(id, newName, type, notNull, defaultValue, generation, identity, missingValue, escrow);
+        return new Column(
+                id,
+                newName,
+                type,
+                notNull,
+                defaultValue,
+                generation,
+                identity,
+                missingValue,
+                escrow,
+                hasConvertedValues);
     }
 
     public Column withType(SqlType newType) {
-        return new Column(id, name, newType, notNull, defaultValue, generation, identity, missingValue, escrow);
+        return new Column(
+                id,
+                name,
+                newType,
+                notNull,
+                defaultValue,
+                generation,
+                identity,
+                missingValue,
+                escrow,
+                hasConvertedValues);
     }
 
     public Column withNotNull(boolean newNotNull) {
-        return new Column(id, name, type, newNotNull, defaultValue, generation, identity, missingValue, escrow);
+        return new Column(
+                id,
+                name,
+                type,
+                newNotNull,
+                defaultValue,
+                generation,
+                identity,
+                missingValue,
+                escrow,
+                hasConvertedValues);
     }
 
     public Column withDefault(@Nullable SourceExpression newDefault, Identity newIdentity) {
-        return new Column(id, name, type, notNull, newDefault, generation, newIdentity, missingValue, escrow);
+        return new Column(
+                id, name, type, notNull, newDefault, generation, newIdentity, missingValue, escrow, hasConvertedValues);
     }
 
     public Column withGeneration(@Nullable SourceExpression newGeneration) {
-        return new Column(id, name, type, notNull, defaultValue, newGeneration, identity, missingValue, escrow);
+        return new Column(
+                id,
+                name,
+                type,
+                notNull,
+                defaultValue,
+                newGeneration,
+                identity,
+                missingValue,
+                escrow,
+                hasConvertedValues && newGeneration != null);
     }
 
     public Column withMissingValue(@Nullable String newMissingValue) {
-        return new Column(id, name, type, notNull, defaultValue, generation, identity, newMissingValue, escrow);
+        return new Column(
+                id,
+                name,
+                type,
+                notNull,
+                defaultValue,
+                generation,
+                identity,
+                newMissingValue,
+                escrow,
+                hasConvertedValues);
     }
 
     public Column withEscrow(@Nullable Escrow newEscrow) {
-        return new Column(id, name, type, notNull, defaultValue, generation, identity, missingValue, newEscrow);
+        return new Column(
+                id,
+                name,
+                type,
+                notNull,
+                defaultValue,
+                generation,
+                identity,
+                missingValue,
+                newEscrow,
+                hasConvertedValues);
+    }
+
+    public Column withConvertedValues(boolean isConverted) {
+        return new Column(
+                id, name, type, notNull, defaultValue, generation, identity, missingValue, escrow, isConverted);
     }
 }

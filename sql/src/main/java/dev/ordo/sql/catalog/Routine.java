@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     the type of the output parameter if there is one; void for a procedure without any
  * @param returnRelationOid the table or view whose row type is returned, or 0
  * @param searchPath the search path that the body runs with, or null for the caller's
+ * @param bodyStatus null if none applies, and below cluster version 4
  */
 public record Routine(
         ObjectHeader header,
@@ -29,7 +30,8 @@ public record Routine(
         Volatility volatility,
         boolean isStrict,
         boolean isSecurityDefiner,
-        @Nullable List<String> searchPath)
+        @Nullable List<String> searchPath,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BodyStatus bodyStatus)
         implements SchemaObject {
 
     /** Starts a RETURN or BEGIN ATOMIC body. Unlike a catalog field, earlier releases accept it, and a dump keeps it. */
@@ -39,6 +41,14 @@ public record Routine(
     public enum Language {
         SQL,
         PLPGSQL
+    }
+
+    /** What the text of a SQL body does not tell. */
+    public enum BodyStatus {
+        /** It was written as a string, although {@link #mayHaveUnmarkedBody} would hold for its text. */
+        QUOTED,
+        /** DROP with CASCADE has removed an object that it names, so PostgreSQL would have dropped the routine. */
+        CASCADED
     }
 
     /** The declared volatility. */
@@ -62,6 +72,15 @@ public record Routine(
 
     public boolean hasStandardBody() {
         return language == Language.SQL && body.startsWith(STANDARD_BODY_MARKER);
+    }
+
+    /** Earlier releases stored a RETURN or BEGIN ATOMIC body like a string without surrounding spaces or a final semicolon. */
+    public boolean mayHaveUnmarkedBody() {
+        return language == Language.SQL
+                && bodyStatus == null
+                && !hasStandardBody()
+                && body.equals(body.strip())
+                && !body.endsWith(";");
     }
 
     public boolean isTriggerFunction() {
@@ -111,7 +130,7 @@ public record Routine(
                                 mapper.apply(parameter.defaultValue()),
                                 parameter.relationOid()))
                 .toList();
-        return copy(header, newParameters, body);
+        return copy(header, newParameters, body, bodyStatus);
     }
 
     /** Returns the parameters that form the result. */
@@ -123,14 +142,19 @@ public record Routine(
 
     @Override
     public Routine withHeader(ObjectHeader newHeader) {
-        return copy(newHeader, parameters, body);
+        return copy(newHeader, parameters, body, bodyStatus);
     }
 
     public Routine withBody(String newBody) {
-        return copy(header, parameters, newBody);
+        return copy(header, parameters, newBody, bodyStatus);
     }
 
-    private Routine copy(ObjectHeader newHeader, List<Parameter> newParameters, String newBody) {
+    public Routine withBodyStatus(@Nullable BodyStatus newStatus) {
+        return copy(header, parameters, body, newStatus);
+    }
+
+    private Routine copy(
+            ObjectHeader newHeader, List<Parameter> newParameters, String newBody, @Nullable BodyStatus newStatus) {
         return new Routine(
                 newHeader,
                 isProcedure,
@@ -143,6 +167,7 @@ public record Routine(
                 volatility,
                 isStrict,
                 isSecurityDefiner,
-                searchPath);
+                searchPath,
+                newStatus);
     }
 }

@@ -254,8 +254,9 @@ final class ColumnCommands {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     describe(table, column) + " must have no default and no foreign key before it can be generated");
         }
-        Table newTable = table.withColumn(column.withGeneration(
-                context.prepareForStorage(table, action.value(), ExpressionKind.IMMUTABLE, column.type())));
+        Table newTable = table.withColumn(column.withConvertedValues(false)
+                .withGeneration(
+                        context.prepareForStorage(table, action.value(), ExpressionKind.IMMUTABLE, column.type())));
         checkGenerations(newTable);
         context.editor.put(newTable);
     }

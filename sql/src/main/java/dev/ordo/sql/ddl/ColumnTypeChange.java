@@ -22,6 +22,7 @@ import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ final class ColumnTypeChange {
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "cannot alter type of column \"" + change.column.name() + "\" twice");
             }
-            newTable = newTable.withColumn(change.column.withType(change.newType));
+            newTable = newTable.withColumn(change.createNewColumn());
         }
         for (ColumnTypeChange change : changes) {
             if (!isWidening(
@@ -98,6 +99,14 @@ final class ColumnTypeChange {
             validator.checkAllRows();
         }
         new TableStorage(context).rebuildIndexes(newTable, hasChanged);
+    }
+
+    private Column createNewColumn() {
+        // Earlier releases cannot decode the property.
+        boolean convertsGeneratedValues = column.generation() != null
+                && !column.type().equals(newType)
+                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION;
+        return column.withType(newType).withConvertedValues(column.hasConvertedValues() || convertsGeneratedValues);
     }
 
     private RowExpression bindConversion() {

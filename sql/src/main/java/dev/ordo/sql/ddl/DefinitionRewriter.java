@@ -19,8 +19,10 @@ import dev.ordo.sql.parser.Identifiers;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import dev.ordo.sql.parser.Token;
+import dev.ordo.sql.system.ObjectNames;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +44,9 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             "localtime",
             "localtimestamp");
 
-    /** The SQLSTATE classes of errors that say nothing about a text, such as a cancellation or a lack of memory. */
-    private static final Set<String> TRANSIENT_ERROR_CLASSES = Set.of("40", "53", "57", "58", "XX");
-
     /** Throws error unless the text that was being bound has caused it. */
     static void requireBindingError(SqlException error) {
-        if (TRANSIENT_ERROR_CLASSES.contains(error.code().substring(0, 2))) {
+        if (error.isTransient()) {
             throw error;
         }
     }
@@ -91,6 +90,13 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             return catalog.findObject(((Long) literal.value()).intValue()) instanceof Relation relation
                     ? Identifiers.quote(catalog.getQualifiedName(relation))
                     : null;
+        }
+        if (literal.type().kind() == TypeKind.OBJECT_ID) {
+            long oid = (Long) literal.value();
+            SqlType named = catalog.findType((int) oid);
+            boolean isUserDefined =
+                    catalog.findObject(named != null ? named.scalarType().oid() : (int) oid) != null;
+            return isUserDefined ? new ObjectNames(catalog, List.of()).findName(literal.type(), oid) : null;
         }
         SqlType type = catalog.findType(literal.type().oid());
         return type == null ? null : TextFormat.format(type, literal.value(), ConstantContext.INSTANCE);

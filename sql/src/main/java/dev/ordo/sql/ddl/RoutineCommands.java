@@ -17,6 +17,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -49,9 +50,13 @@ final class RoutineCommands {
                 Routine.Volatility.valueOf(statement.volatility().toUpperCase(Locale.ROOT)),
                 statement.isStrict(),
                 statement.isSecurityDefiner(),
-                statement.searchPath());
+                statement.searchPath(),
+                null);
         if (statement.hasStandardBody()) {
             routine = StandardBodies.qualifyNames(routine, context);
+        } else if (routine.mayHaveUnmarkedBody()
+                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            routine = routine.withBodyStatus(Routine.BodyStatus.QUOTED);
         }
         if (routine.isTriggerFunction()) {
             new TriggerCommands(context).checkFunction(routine);

@@ -19,6 +19,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.FunctionRegistry;
+import dev.ordo.sql.type.ValueContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -168,7 +169,11 @@ final class StoredDefinitionGuard {
         List<Object> expected = findTargets(old, old.getText(), oldCatalog);
         List<Object> actual = findTargets(definition, definition.getText(), catalog);
         if (expected == null && definition.isStatement() && mayChangeUnboundStatement(old.getText())) {
-            throw createRefusal(owner);
+            if (((Routine) owner).bodyStatus() != Routine.BodyStatus.CASCADED) {
+                throw createRefusal(owner);
+            }
+            dropOwner(statement, owner, false);
+            return;
         }
         // Only its owner may give a meaning to a definition that had none.
         if (Objects.equals(expected, actual)
@@ -198,17 +203,28 @@ final class StoredDefinitionGuard {
                     ? null
                     : NameRewriter.createForRenames(oldCatalog, catalog).rewriteStatement(explicitText);
         }
-        if (text == null && statement instanceof DdlStatement.Drop drop && drop.cascade()) {
-            StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
-            context.sendNotice("drop cascades to " + AccessControl.describeKind(owner) + " " + owner.name());
-            new DropCommands(context, true).dropObject(owner);
-            guard.preserveDefinitions(statement);
+        boolean cascades = statement instanceof DdlStatement.Drop drop && drop.cascade();
+        if (text == null && cascades) {
+            dropOwner(statement, owner, true);
             return;
         }
         if (text == null) {
             throw createRefusal(owner);
         }
-        context.editor.put(definition.replaceText(text));
+        SchemaObject rewritten = definition.replaceText(text);
+        if (definition.isStatement()
+                && actual == null
+                && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            rewritten = ((Routine) rewritten).withBodyStatus(cascades ? Routine.BodyStatus.CASCADED : null);
+        }
+        context.editor.put(rewritten);
+    }
+
+    private void dropOwner(DdlStatement statement, SchemaObject owner, boolean cascade) {
+        StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
+        context.sendNotice("drop cascades to " + AccessControl.describeKind(owner) + " " + owner.name());
+        new DropCommands(context, cascade).dropObject(owner);
+        guard.preserveDefinitions(statement);
     }
 
     private boolean mayChangeUnboundStatement(String text) {

@@ -23,20 +23,12 @@ record UnmarkedBodies(DdlContext context, Catalog oldCatalog) {
             return;
         }
         for (Routine routine : oldCatalog.getObjects(Routine.class)) {
-            if (mayHaveStandardBody(routine)
+            if (routine.mayHaveUnmarkedBody()
                     && !context.access.canActAs(routine.header().ownerOid())
                     && fragments.stream().anyMatch(Ascii.toLowerCase(routine.body())::contains)) {
                 Parser.parseScript(routine.body()).forEach(statement -> checkStatement(statement, routine));
             }
         }
-    }
-
-    /** Earlier releases stored such a body without surrounding spaces or a final semicolon. */
-    private static boolean mayHaveStandardBody(Routine routine) {
-        return routine.language() == Routine.Language.SQL
-                && !routine.hasStandardBody()
-                && routine.body().equals(routine.body().strip())
-                && !routine.body().endsWith(";");
     }
 
     private void checkStatement(ParsedStatement statement, Routine routine) {

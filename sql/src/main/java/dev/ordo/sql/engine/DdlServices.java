@@ -16,6 +16,7 @@ import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
 import dev.ordo.sql.executor.ForwardingTransaction;
+import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.TableLayout;
 import dev.ordo.sql.executor.TableTriggers;
 import dev.ordo.sql.executor.TableWriter;
@@ -174,8 +175,8 @@ final class DdlServices implements DdlSupport {
     @Override
     public Consumer<@Nullable Object[]> openRowWriter(Catalog catalog, Table table) {
         TableWriter writer = TableCompiler.compileWriter(getEnvironment(catalog), table, false);
-        return row ->
-                runAsTableOwner(catalog, table, () -> writer.insertRow(writer.completeRow(row.clone(), execution)));
+        return row -> runAsTableOwner(
+                catalog, table, () -> writer.insertRow(writer.checkRow(Frame.forRow(execution, row.clone()))));
     }
 
     /** The functions in a table's definition are its owner's choice, so they get neither the privileges of another role nor a lasting effect on its settings. */

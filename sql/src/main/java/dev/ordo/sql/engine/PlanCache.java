@@ -19,6 +19,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.DmlPlan;
 import dev.ordo.sql.executor.Execution;
+import dev.ordo.sql.executor.IndexVerifier;
 import dev.ordo.sql.executor.StatefulFunctions;
 import dev.ordo.sql.executor.StatementPlan;
 import dev.ordo.sql.executor.StatementRunner;
@@ -91,6 +92,7 @@ final class PlanCache implements StatementRunner {
     private final SqlEngine engine;
     private final SiteObjects siteObjects;
     private final FunctionRegistry functions;
+    private final IndexVerifier indexVerifier = new IndexVerifier();
 
     /** Most recently created first. */
     private volatile List<Generation> generations = List.of();
@@ -307,6 +309,11 @@ final class PlanCache implements StatementRunner {
             case SessionStatement _ ->
                 throw SqlException.unsupported("a transaction or session command in this context");
         };
+    }
+
+    @Override
+    public IndexVerifier getIndexVerifier() {
+        return indexVerifier;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.ordo.sql.error;
 
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,5 +142,10 @@ public class SqlException extends RuntimeException {
         return Stream.of(getMessage(), detail, hint, context, schemaName, tableName, columnName, constraintName)
                 .mapToLong(text -> text == null ? 0 : text.length())
                 .sum();
+    }
+
+    /** Returns whether the error says nothing about the statement or its data, as a cancellation or a lack of memory does. */
+    public boolean isTransient() {
+        return Set.of("40", "53", "57", "58", "XX").contains(code().substring(0, 2));
     }
 }

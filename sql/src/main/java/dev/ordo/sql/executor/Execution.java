@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
@@ -222,6 +223,20 @@ public final class Execution implements CatalogContext, ExecutionContext {
             searchPathOverride = outerSearchPath;
             isWriteAllowed = wasWriteAllowed;
             isMaintainingIndex = wasMaintainingIndex;
+        }
+    }
+
+    /** Runs action, which evaluates expressions of table, as its owner. It can neither write nor leave a changed setting. */
+    public <T> T runAsTableOwner(Table table, Supplier<T> action) {
+        Runnable restoration = saveSettings();
+        try {
+            return runAs(
+                    catalog.getRole(table.header().ownerOid()).name(),
+                    catalog.getDefinitionSearchPath(table.schemaOid()),
+                    false,
+                    action);
+        } finally {
+            restoration.run();
         }
     }
 
@@ -591,6 +606,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
     @Override
     public @Nullable ExportView getExportView() {
         return context.getExportView();
+    }
+
+    @Override
+    public @Nullable CommittedState openCommittedState() {
+        return context.openCommittedState();
     }
 
     @Override

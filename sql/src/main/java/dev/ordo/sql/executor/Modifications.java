@@ -76,8 +76,16 @@ public final class Modifications {
         }
     }
 
-    /** New values of the columns at columnIndexes, and the triggers that an UPDATE of those columns fires. */
-    public record Assignments(int[] columnIndexes, Scalar[] values, TableTriggers.@Nullable Selection triggers) {
+    /**
+     * New values of the columns at columnIndexes, and the triggers that an UPDATE of those columns fires.
+     *
+     * @param keptColumns the result of {@link TableWriter#findKeptColumns}
+     */
+    public record Assignments(
+            int[] columnIndexes,
+            Scalar[] values,
+            Set<Integer> keptColumns,
+            TableTriggers.@Nullable Selection triggers) {
         /** Replaces oldRow, and leaves the new row in the target's slots. Returns its key, or null if a trigger skips it. */
         byte @Nullable [] writeRow(
                 Target target, byte[] key, @Nullable Object[] oldRow, @Nullable Object[] assignedRow, Frame frame) {
@@ -88,7 +96,7 @@ public final class Modifications {
                 return null;
             }
             int firstEventIndex = StatementEvents.countPending(frame.execution);
-            byte[] newKey = target.writer.updateRow(key, oldRow, newRow, frame.execution);
+            byte[] newKey = target.writer.updateRow(key, oldRow, newRow, keptColumns, frame.execution);
             if (triggers != null) {
                 triggers.queueAfterRow(oldRow, newRow, firstEventIndex, frame.execution);
             }

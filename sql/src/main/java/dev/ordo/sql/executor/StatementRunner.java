@@ -17,4 +17,7 @@ public interface StatementRunner {
 
     /** Returns the plan of a statement for the current catalog, role and search path of execution. */
     StatementPlan getPlan(String text, List<SqlType> parameterTypes, Execution execution);
+
+    /** Returns the site's verifier. */
+    IndexVerifier getIndexVerifier();
 }

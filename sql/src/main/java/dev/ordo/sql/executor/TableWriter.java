@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,12 @@ public final class TableWriter {
     /** A CHECK constraint, whose slots are the table's column indexes. */
     public record Check(String name, Scalar condition) {}
 
-    /** A stored generated column, whose slots are the table's column indexes. */
-    public record Generation(int columnIndex, Scalar expression) {}
+    /**
+     * A stored generated column, whose slots are the table's column indexes.
+     *
+     * @param isRestored whether the rows come from a dump that has the column's stored values
+     */
+    public record Generation(int columnIndex, Scalar expression, boolean isRestored) {}
 
     private final Catalog catalog;
     private final TableLayout layout;
@@ -92,19 +97,30 @@ public final class TableWriter {
         return triggers;
     }
 
-    /** See {@link TableTriggers#select}. A generated column counts as assigned if its inputs may change. */
+    /** See {@link TableTriggers#select}. */
     public TableTriggers.@Nullable Selection selectTriggers(TriggerEvent event, Set<Integer> columnIndexes) {
-        if (triggers == null) {
-            return null;
-        }
+        return triggers == null ? null : triggers.select(event, addDependentColumns(columnIndexes));
+    }
+
+    /** Returns the generated columns whose {@link Column#hasConvertedValues converted values} an UPDATE of columnIndexes keeps. */
+    public Set<Integer> findKeptColumns(Set<Integer> columnIndexes) {
+        Set<Integer> changedIndexes = addDependentColumns(columnIndexes);
+        return Arrays.stream(generations)
+                .map(Generation::columnIndex)
+                .filter(index -> table.columns().get(index).hasConvertedValues() && !changedIndexes.contains(index))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns the assigned columnIndexes, and the generated columns whose inputs may then change. */
+    private Set<Integer> addDependentColumns(Set<Integer> columnIndexes) {
         Set<Integer> changedIndexes = new HashSet<>(columnIndexes);
         for (Generation generation : generations) {
-            if (triggers.mayAssignAnyColumn()
+            if ((triggers != null && triggers.mayAssignAnyColumn())
                     || generation.expression.getSlots().stream().anyMatch(columnIndexes::contains)) {
                 changedIndexes.add(generation.columnIndex);
             }
         }
-        return triggers.select(event, changedIndexes);
+        return changedIndexes;
     }
 
     /** Returns the layout of each of {@link Table#indexes}. */
@@ -144,10 +160,41 @@ public final class TableWriter {
 
     /** Computes the generated columns of row, checks NOT NULL and CHECK, and returns the frame of row. */
     public Frame completeRow(@Nullable Object[] row, Execution execution) {
+        return completeRow(row, Set.of(), execution);
+    }
+
+    private Frame completeRow(@Nullable Object[] row, Set<Integer> keptColumns, Execution execution) {
         Frame frame = Frame.forRow(execution, row);
+        boolean isRestored = false;
         for (Generation generation : generations) {
-            row[generation.columnIndex] = generation.expression.evaluate(frame);
+            if (generation.isRestored) {
+                isRestored = true;
+            } else if (row[generation.columnIndex] == null || !keptColumns.contains(generation.columnIndex)) {
+                row[generation.columnIndex] = generation.expression.evaluate(frame);
+            }
         }
+        return isRestored ? checkRestoredRow(frame) : checkRow(frame);
+    }
+
+    /** Computes the generated columns after all if a constraint, such as one that is NOT VALID, refuses their dumped values. */
+    private Frame checkRestoredRow(Frame frame) {
+        try {
+            return checkRow(frame);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.CHECK_VIOLATION && e.state() != SqlState.NOT_NULL_VIOLATION) {
+                throw e;
+            }
+            for (Generation generation : generations) {
+                frame.slots[generation.columnIndex] = generation.expression.evaluate(frame);
+            }
+            return checkRow(frame);
+        }
+    }
+
+    /** Checks NOT NULL and CHECK on the row in frame, and returns frame. */
+    public Frame checkRow(Frame frame) {
+        @Nullable Object[] row = frame.slots;
+        Execution execution = frame.execution;
         for (int columnIndex : notNullColumns) {
             if (row[columnIndex] == null) {
                 String name = table.columns().get(columnIndex).name();
@@ -198,8 +245,13 @@ public final class TableWriter {
     }
 
     /** Replaces oldRow, which is stored under oldKey, and returns the key of newRow. */
-    byte[] updateRow(byte[] oldKey, @Nullable Object[] oldRow, @Nullable Object[] newRow, Execution execution) {
-        Frame row = completeRow(newRow, execution);
+    byte[] updateRow(
+            byte[] oldKey,
+            @Nullable Object[] oldRow,
+            @Nullable Object[] newRow,
+            Set<Integer> keptColumns,
+            Execution execution) {
+        Frame row = completeRow(newRow, keptColumns, execution);
         repairEntries(oldRow, execution);
         KeyValueTransaction transaction = execution.getTransaction();
         byte[] key = layout.hasKeyChanged(oldRow, newRow) ? layout.encodeNewKey(newRow, execution) : oldKey;

@@ -1,5 +1,7 @@
 package dev.ordo.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Adaptive;
@@ -113,14 +115,20 @@ final class AccessPlanner {
         IndexPath bestPath = new IndexPath(binder, source, table.findClusteredIndex(), request);
         Plan best = bestPath.createPlan(needsKey);
         Map<IndexPath, Plan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
-        for (Index index : table.indexes()) {
-            if (index.isReadable()
-                    && !table.isClustered(index)
-                    && !best.isSingleRow()
-                    && (!index.mayBeOutdated(binder.catalog)
-                            || binder.usesOldBehavior("an index on the time zone MSK"))) {
+        for (Index index : listIndexes()) {
+            if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
+                boolean needsVerification =
+                        index.mayBeOutdated(binder.catalog) && !binder.usesOldBehavior("an index on the time zone MSK");
+                VerifiedIndexes verified = binder.verifiedIndexes;
+                if (needsVerification && verified == null) {
+                    continue;
+                }
                 IndexPath path = new IndexPath(binder, source, index, request);
-                if (path.isUsable()) {
+                // A verification takes about as long as the scan of the table that it avoids.
+                if (path.isUsable()
+                        && (!needsVerification
+                                || requireNonNull(verified)
+                                        .tryAdmit(table, index, best.cost() >= Plan.TABLE_ROW_COUNT))) {
                     Plan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
                     if (request.getTotalCost(plan) < request.getTotalCost(best)) {
@@ -133,6 +141,15 @@ final class AccessPlanner {
         IndexPath chosenPath = bestPath;
         plans.keySet().removeIf(path -> !path.canBeNarrowerThan(chosenPath));
         return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
+    }
+
+    /** Returns the indexes, with those that may need a verification last. */
+    private List<Index> listIndexes() {
+        return binder.verifiedIndexes == null
+                ? source.table.indexes()
+                : source.table.indexes().stream()
+                        .sorted(Comparator.comparing(index -> index.mayBeOutdated(binder.catalog)))
+                        .toList();
     }
 
     private static List<Scalar> replaceFilter(Request request, Scalar filter, List<Scalar> replacement) {

@@ -1,7 +1,11 @@
 package dev.ordo.sql.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.FormatMethod;
 import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.AccessControl;
@@ -103,6 +107,10 @@ final class Binder {
     @Nullable
     LockableRows lockableRows;
 
+    /** Null in replay, and after planning. */
+    @Nullable
+    VerifiedIndexes verifiedIndexes;
+
     /** Whether the statement is the query of a new or stored view. */
     boolean isViewQuery;
 
@@ -143,6 +151,11 @@ final class Binder {
         this.environment = environment;
         this.catalog = environment.getCatalog();
         this.access = new AccessControl(catalog, role);
+        if (variables != null && variables.isInStandardBody()) {
+            this.access = access.withSchemaUsageOfOwner(
+                    requireNonNull(variables.findCalledRoutine()),
+                    () -> !usesOldBehavior("a body's name in a schema without USAGE"));
+        }
         this.searchPath = searchPath;
         this.parameterTypes = new ArrayList<>(parameterTypes);
         this.variables = variables;
@@ -153,6 +166,15 @@ final class Binder {
         access = createUncheckedAccess();
         nameRecorder = new NameRecorder(this);
         return nameRecorder;
+    }
+
+    /** Returns what the names in statement denote, whatever the privileges are. */
+    ResolvedNames resolveNames(DmlStatement statement) {
+        isViewQuery = true;
+        NameRecorder recorder = startRecordingNames();
+        return recorder.createResult(queries.bindStatement(statement, Scope.EMPTY, true)
+                .resolveUnknowns(this)
+                .columns());
     }
 
     private AccessControl createUncheckedAccess() {
@@ -288,6 +310,7 @@ final class Binder {
 
     /** Returns the size of the plan, which may refer to this binder but must not retain its first execution. */
     long finishPlanning() {
+        verifiedIndexes = null;
         memoryReservation = _ -> {};
         return estimatePlanBytes();
     }

@@ -48,17 +48,7 @@ final class ExportedColumns {
         if (!execution.getAccessControl().hasPrivilege(table, Privilege.SELECT)) {
             return List.of();
         }
-        Catalog catalog = execution.getCatalog();
-        Runnable restoration = execution.saveSettings();
-        try {
-            return execution.runAs(
-                    catalog.getRole(table.header().ownerOid()).name(),
-                    TableCompiler.getSearchPath(catalog, table),
-                    false,
-                    () -> compareRows(environment.getWriter(table), execution));
-        } finally {
-            restoration.run();
-        }
+        return execution.runAsTableOwner(table, () -> compareRows(environment.getWriter(table), execution));
     }
 
     private static List<Integer> compareRows(TableWriter writer, Execution execution) {

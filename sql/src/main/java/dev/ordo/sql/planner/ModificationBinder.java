@@ -54,15 +54,19 @@ final class ModificationBinder {
     /** Those of the statement, and then those of ON CONFLICT DO UPDATE. */
     private final List<TableTriggers.Selection> statementTriggers = new ArrayList<>();
 
-    ModificationBinder(Binder binder, Scope outerScope, QualifiedName tableName, @Nullable String alias) {
+    ModificationBinder(
+            Binder binder, Scope outerScope, DmlStatement statement, QualifiedName tableName, @Nullable String alias) {
         this.binder = binder;
         this.outerScope = outerScope;
-        this.table = getTable(binder, tableName);
+        Table definition = getTable(binder, tableName);
+        this.table = RestoredColumns.omitExpressions(binder, definition, statement);
         this.targetFrom = new FromBinder(binder, outerScope)
-                .bindTable(table, alias == null ? null : new FromItem.Alias(alias, List.of(), List.of()));
+                .bindTable(definition, alias == null ? null : new FromItem.Alias(alias, List.of(), List.of()));
         this.rows = (Source.TableRows) targetFrom.source();
         this.target = new Modifications.Target(
-                binder.environment.getWriter(table),
+                table.equals(definition)
+                        ? binder.environment.getWriter(table)
+                        : TableCompiler.compileWriter(binder.environment, definition, table, true),
                 rows.firstSlot,
                 table.columns().size());
         binder.isModifying = true;
@@ -547,11 +551,12 @@ final class ModificationBinder {
         return Binder.createError(SqlState.SYNTAX_ERROR, "multiple assignments to same column \"%s\"", column.name());
     }
 
-    private static Modifications.Assignments createAssignments(
+    private Modifications.Assignments createAssignments(
             Map<Integer, Scalar> assignments, List<Scalar> values, TableTriggers.@Nullable Selection triggers) {
         return new Modifications.Assignments(
                 assignments.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 SourcePlanner.toArray(values),
+                target.writer().findKeptColumns(assignments.keySet()),
                 triggers);
     }
 

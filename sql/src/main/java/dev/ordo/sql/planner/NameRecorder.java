@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the {@link ResolvedNames} of the text that a {@link Binder} binds. */
@@ -262,7 +263,9 @@ final class NameRecorder {
     }
 
     void recordLiteral(SourcePosition position, SqlType type, Object value) {
-        if (isEnum(type) || type.isSameAs(Types.REGCLASS)) {
+        if (isEnum(type)
+                || Stream.of(Types.REGCLASS, Types.REGTYPE, Types.REGPROC, Types.REGPROCEDURE)
+                        .anyMatch(type::isSameAs)) {
 
             objectLiterals.put(position.offset(), new ResolvedNames.Literal(type, value));
         }

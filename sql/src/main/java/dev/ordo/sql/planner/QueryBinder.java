@@ -54,11 +54,11 @@ final class QueryBinder {
                     case Query.SetOperation operation -> applyClauses(bindSetOperation(operation, scope), query, scope);
                 };
             case DmlStatement.Insert insert ->
-                new ModificationBinder(binder, scope, insert.table(), insert.alias()).bindInsert(insert);
+                new ModificationBinder(binder, scope, statement, insert.table(), insert.alias()).bindInsert(insert);
             case DmlStatement.Update update ->
-                new ModificationBinder(binder, scope, update.table(), update.alias()).bindUpdate(update);
+                new ModificationBinder(binder, scope, statement, update.table(), update.alias()).bindUpdate(update);
             case DmlStatement.Delete delete ->
-                new ModificationBinder(binder, scope, delete.table(), delete.alias()).bindDelete(delete);
+                new ModificationBinder(binder, scope, statement, delete.table(), delete.alias()).bindDelete(delete);
         };
     }
 

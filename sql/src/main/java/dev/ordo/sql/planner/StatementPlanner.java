@@ -56,6 +56,7 @@ public final class StatementPlanner {
                 parameterTypes,
                 variables);
         binder.memoryReservation = execution::reserveWorkingMemory;
+        binder.verifiedIndexes = environment.isReplay() ? null : new VerifiedIndexes(environment, execution);
         if (execution.skipsSchemas() && !environment.isReplay()) {
             binder.denyReplayBefore(ValueContext.CORRECTED_CLUSTER_VERSION, Execution.SKIPPED_SCHEMA);
         }
@@ -78,6 +79,10 @@ public final class StatementPlanner {
     }
 
     public DmlPlan planDml(DmlStatement statement) {
+        Routine routine = binder.variables == null ? null : binder.variables.findCalledRoutine();
+        if (routine != null && routine.mayHaveUnmarkedBody()) {
+            new UnmarkedBodyCheck(binder, routine).checkNames(statement);
+        }
         BoundQuery query = binder.queries.bindStatement(statement, Scope.EMPTY, true);
         String tagPrefix = switch (statement) {
             case Query _ -> "SELECT ";
@@ -179,7 +184,7 @@ public final class StatementPlanner {
                 ? query.columns().stream().map(NamedValue::toResultColumn).toList()
                 : null;
         return new DmlPlan(
-                root,
+                binder.verifiedIndexes == null ? root : binder.verifiedIndexes.addSnapshotChecks(root),
                 SourcePlanner.toArray(query.getValues()),
                 columns,
                 tagPrefix,
@@ -202,12 +207,7 @@ public final class StatementPlanner {
 
     /** Returns what the names in statement denote, whatever the privileges are. */
     public ResolvedNames resolveNames(DmlStatement statement) {
-        binder.isViewQuery = true;
-        NameRecorder recorder = binder.startRecordingNames();
-        return recorder.createResult(binder.queries
-                .bindStatement(statement, Scope.EMPTY, true)
-                .resolveUnknowns(binder)
-                .columns());
+        return binder.resolveNames(statement);
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */
@@ -219,7 +219,7 @@ public final class StatementPlanner {
     /** As the other overload, for a table whose storage may differ from the catalog's. */
     public RowInserter openInserter(
             Table definition, List<String> columnNames, RowInserter.Scope scope, Execution execution) {
-        Table table = omitRestoredExpressions(definition, columnNames);
+        Table table = RestoredColumns.omitExpressions(binder, definition, columnNames);
         binder.access.checkPrivilege(table, Privilege.INSERT);
         List<Column> columns = getCopyColumns(table, columnNames);
         List<Scalar> values = new ArrayList<>();
@@ -234,7 +234,8 @@ public final class StatementPlanner {
         }
         TableWriter writer = scope != RowInserter.Scope.OWN_TABLE && table.equals(definition)
                 ? binder.environment.getWriter(table)
-                : TableCompiler.compileWriter(binder.environment, table, scope != RowInserter.Scope.OWN_TABLE);
+                : TableCompiler.compileWriter(
+                        binder.environment, definition, table, scope != RowInserter.Scope.OWN_TABLE);
         return new CopyInserter(
                 writer,
                 columns,
@@ -242,22 +243,5 @@ public final class StatementPlanner {
                 binder.callsVolatileRoutine || binder.stableCallCount > 0,
                 scope == RowInserter.Scope.ALL ? writer.selectTriggers(TriggerEvent.INSERT, Set.of()) : null,
                 execution);
-    }
-
-    /**
-     * Lets a restore, which has an empty search path, store the dumped values of the generated columns among columnNames. That
-     * needs the table's owner, who could also drop their expressions.
-     */
-    private Table omitRestoredExpressions(Table definition, List<String> columnNames) {
-        Table table = definition;
-        if (binder.searchPath.stream().allMatch(String::isEmpty)
-                && binder.access.canActAs(table.header().ownerOid())) {
-            for (Column column : definition.columns()) {
-                if (column.generation() != null && columnNames.contains(column.name())) {
-                    table = table.withColumn(column.withGeneration(null));
-                }
-            }
-        }
-        return table;
     }
 }

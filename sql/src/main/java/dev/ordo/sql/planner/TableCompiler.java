@@ -40,6 +40,12 @@ public final class TableCompiler {
      *     foreign keys or triggers, and checks deferrable keys at once
      */
     public static TableWriter compileWriter(Environment environment, Table table, boolean isForStatements) {
+        return compileWriter(environment, table, table, isForStatements);
+    }
+
+    /** As the other overload. restoredTable is table without the expressions that {@link RestoredColumns} omits. */
+    static TableWriter compileWriter(
+            Environment environment, Table table, Table restoredTable, boolean isForStatements) {
         Catalog catalog = environment.getCatalog();
         Binder binder = createBinder(environment, table);
         Source.TableRows rows = new Source.TableRows(table, table.name(), binder);
@@ -56,7 +62,9 @@ public final class TableCompiler {
             Column column = table.columns().get(i);
             if (column.generation() != null) {
                 generations.add(new TableWriter.Generation(
-                        i, binder.coercions.assign(bindStored(binder, rows, column.generation()), column)));
+                        i,
+                        binder.coercions.assign(bindStored(binder, rows, column.generation()), column),
+                        restoredTable.columns().get(i).generation() == null));
             }
         }
         List<ForeignKeyLink> outgoingKeys = new ArrayList<>();
@@ -77,7 +85,7 @@ public final class TableCompiler {
                 generations,
                 outgoingKeys,
                 incomingKeys,
-                isForStatements ? TriggerCompiler.compileTriggers(environment, table) : null,
+                isForStatements ? TriggerCompiler.compileTriggers(environment, restoredTable) : null,
                 isForStatements);
     }
 

@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import com.google.common.collect.Iterables;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.executor.Construct;
 import dev.ordo.sql.executor.Scalar;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,15 @@ public interface Variables {
 
     Precedence getPrecedence();
 
+    /** Returns the routine whose call runs the statement, or null. */
+    default @Nullable Routine findCalledRoutine() {
+        return null;
+    }
+
     /** Returns whether the statement is part of a RETURN or BEGIN ATOMIC body, whose names were bound at its creation. */
     default boolean isInStandardBody() {
-        return false;
+        Routine routine = findCalledRoutine();
+        return routine != null && routine.hasStandardBody();
     }
 
     /** Returns whether value is the array TG_ARGV, whose first subscript is 0. */

@@ -1,6 +1,7 @@
 package dev.ordo.sql.plpgsql;
 
 import dev.ordo.sql.ast.Statement;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.executor.DmlPlan;
@@ -122,8 +123,8 @@ final class EmbeddedSql {
         }
 
         @Override
-        public boolean isInStandardBody() {
-            return compilation.routine != null && compilation.routine.hasStandardBody();
+        public @Nullable Routine findCalledRoutine() {
+            return compilation.routine;
         }
 
         @Override

@@ -18,6 +18,8 @@ class CatalogFormatTest {
     /** Record component names are stored, so renaming one needs a new format version and a reader of the old one. */
     @Test
     void writesFormatVersionOne() throws IOException {
+        database.setClusterVersion(3); // Cluster version 4 adds properties.
+
         database.executeScript("""
                 CREATE TYPE e AS ENUM ('x');
                 CREATE TABLE t (id serial PRIMARY KEY, e e[], parent int REFERENCES t CHECK (parent > 0));

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogEditor;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.CatalogStore;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.parser.Parser;
@@ -112,6 +113,7 @@ class EarlierDefinitionsTest {
                 CREATE FUNCTION mask(secret varchar) RETURNS text LANGUAGE sql AS 'SELECT md5(secret)';
                 CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; CREATE SCHEMA extra AUTHORIZATION clerk;
                 SET ROLE clerk""");
+        editObject(Routine.class, routine -> routine.withBodyStatus(null));
     }
 
     @ParameterizedTest
@@ -128,13 +130,78 @@ class EarlierDefinitionsTest {
     }
 
     @Test
-    void unmarkedBodyIgnoresTheSearchPathOfItsCaller() {
+    void callersSearchPathCannotCaptureACallInAnUnmarkedBody() {
         createUnmarkedBody();
         database.executeScript(
                 "CREATE FUNCTION extra.md5(varchar) RETURNS text RETURN 'captured'; SET search_path = extra, public");
-        List<String> results = database.query("SELECT mask('a')");
+        assertThatThrownBy(() -> database.query("SELECT mask('a')")).hasMessageContaining("changes the meaning");
+    }
+
+    /** Creates get_fare() as an earlier release has, and lets a table of the role clerk hide the one that it reads. */
+    private void hideTableOfUnmarkedBody(String options) {
+        database.executeScript("""
+                CREATE TABLE fares AS SELECT 1 AS cents; CREATE FUNCTION get_fare() RETURNS int LANGUAGE sql %s;
+                CREATE ROLE clerk; CREATE SCHEMA extra; CREATE TABLE extra.fares AS SELECT 2 AS cents;
+                ALTER TABLE extra.fares OWNER TO clerk; SET search_path = extra, public""".formatted(options));
+        editObject(Routine.class, routine -> routine.withBodyStatus(null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"AS 'SELECT (SELECT cents FROM fares)'", "SECURITY DEFINER AS 'SELECT cents FROM fares'"})
+    void unmarkedBodyReadsAnotherTableOnlyOnceItIsDefinedAsAString(String options) {
+        hideTableOfUnmarkedBody(options);
+        assertThatThrownBy(() -> database.query("SELECT get_fare()")).hasMessageContaining("changes the meaning");
+        database.execute("SET search_path = public, extra");
+        assertThat(database.query("SELECT get_fare()")).containsExactly("1");
+
+        database.executeScript("CREATE OR REPLACE FUNCTION get_fare() RETURNS int LANGUAGE sql " + options
+                + "; SET search_path = extra, public");
+        assertThat(database.query("SELECT get_fare()")).containsExactly("2");
+    }
+
+    @Test
+    void unmarkedAtomicBodyKeepsItsTable() {
+        hideTableOfUnmarkedBody("AS 'SELECT cents FROM fares'");
+        List<String> results = database.query("SELECT get_fare()");
         ExpectedFailure.assertStillFails(
-                "not to contain", () -> assertThat(results).doesNotContain("captured"));
+                "not to contain", () -> assertThat(results).doesNotContain("2"));
+    }
+
+    @Test
+    void newQuotedBodyDoesNotPreventAnotherRolesOverload() {
+        createUnmarkedBody();
+        database.executeScript("""
+                SET ROLE ordo; CREATE OR REPLACE FUNCTION mask(secret varchar) RETURNS text LANGUAGE sql AS 'SELECT md5(secret)';
+                SET ROLE clerk; CREATE FUNCTION md5(varchar) RETURNS text RETURN 'overload'""");
+        assertThat(database.query("SELECT mask('a')")).containsExactly("overload");
+    }
+
+    @Test
+    void correctIndexOnAZoneColumnIsUsed() {
+        database.executeScript("""
+                CREATE TABLE trips (id int PRIMARY KEY, station_id int, departs_at timestamptz, zone_name text);
+                CREATE INDEX ON trips (station_id, (departs_at AT TIME ZONE 'CET'));
+                INSERT INTO trips SELECT i, i, '2013-06-01', 'CET' FROM generate_series(1, 500) i""");
+        editObject(
+                Table.class,
+                table -> table.mapExpressions(_ -> Parser.parseExpression("departs_at AT TIME ZONE zone_name")));
+        assertThat(database.query("SELECT id FROM trips WHERE station_id = 5")).containsExactly("5");
+        assertThat(database.query("DELETE FROM trips WHERE station_id = 6 RETURNING id"))
+                .containsExactly("6");
+        assertThat(database.getChargedRowCount()).isLessThan(10);
+    }
+
+    @Test
+    void snapshotFromBeforeARepairDoesNotReadTheVerifiedIndex() {
+        createOutdatedIndex(LOCAL_TIME);
+        String query = "SELECT id FROM trips WHERE " + LOCAL_TIME + " = '2013-06-01 16:00'";
+        database.executeScript("BEGIN; DELETE FROM trips WHERE id = 2");
+        database.setSnapshotSeqno(100);
+        assertThat(database.query(query)).containsExactly("1");
+
+        database.execute("ROLLBACK");
+        database.setSnapshotSeqno(1);
+        assertThatThrownBy(() -> database.query(query)).hasMessageContaining("corrected after the snapshot");
     }
 
     @Test

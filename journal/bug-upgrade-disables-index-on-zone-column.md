@@ -1,0 +1,16 @@
+# After the upgrade, queries ignored an index whose time zone is a column
+
+Status: fixed
+
+Found by the independent test of the fixes at 332acbb. No release had the bug.
+
+Symptom: lookups became table scans, although no row had the zone MSK.
+
+Cause: [such an index may hold entries of 0.1.0](bug-unique-msk-index-accepts-duplicate.md), and its definition does not tell.
+
+Fix: the first query at a site that would otherwise scan the table has `IndexVerifier` compare the index with the table. If they agree,
+queries use it. An older snapshot is compared again, and gets 40001 if the index was still wrong there.
+
+Cost: one scan after each start of a site. The result is local, so a replay still scans the table, within its budget, until the index is created again.
+
+Test: `EarlierDefinitionsTest.correctIndexOnAZoneColumnIsUsed` and `snapshotFromBeforeARepairDoesNotReadTheVerifiedIndex`.

@@ -1,0 +1,47 @@
+package dev.ordo.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.ordo.sql.TestDatabase;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoredNamesTest {
+    private final TestDatabase database = new TestDatabase();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(SELECT id FROM shop.orders)", "shop.get_one()", "nextval('shop.numbers')"})
+    void callerOfAStandardBodyNeedsPrivilegesButNoSchemaUsage(String body) {
+        database.executeScript("""
+                CREATE ROLE app; CREATE SCHEMA shop; CREATE TABLE shop.orders AS SELECT 1 AS id; CREATE SEQUENCE shop.numbers;
+                CREATE FUNCTION shop.get_one() RETURNS int SECURITY DEFINER RETURN 1; REVOKE ALL ON FUNCTION shop.get_one FROM PUBLIC;
+                CREATE FUNCTION get_id() RETURNS bigint RETURN %s; SET ROLE app""".formatted(body));
+        assertThatThrownBy(() -> database.query("SELECT get_id()")).hasMessageContaining("permission denied");
+
+        database.executeScript(
+                "SET ROLE ordo; GRANT ALL ON shop.orders, shop.numbers TO app; GRANT ALL ON FUNCTION shop.get_one TO app; SET ROLE app");
+        assertThat(database.query("SELECT get_id()")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"'fare'::pg_catalog.regtype", "regtype 'fare[]'", "'fare'::regproc", "'fare(fare)'::regprocedure"
+            })
+    void literalFollowsItsRenamedObject(String literal) {
+        database.executeScript("""
+                CREATE TYPE fare AS ENUM ('full'); CREATE FUNCTION fare(fare) RETURNS int RETURN 1; CREATE VIEW names AS SELECT %s AS name;
+                ALTER TYPE fare RENAME TO tariff; ALTER FUNCTION fare RENAME TO tariff""".formatted(literal));
+        assertThat(database.query("SELECT name::text FROM names").getFirst()).startsWith("tariff");
+    }
+
+    @Test
+    void bodyThatACascadeHasLeftDoesNotPreventARename() {
+        database.executeScript("""
+                CREATE TABLE trips (id int); CREATE TABLE bookings (id int);
+                CREATE PROCEDURE cancel(id int) BEGIN ATOMIC DELETE FROM bookings WHERE id IN (SELECT id FROM trips); END;
+                DROP TABLE trips CASCADE; ALTER TABLE bookings RENAME id TO booking_id""");
+        assertThat(database.query("SELECT proname FROM pg_proc")).isEmpty();
+    }
+}
