@@ -20,6 +20,27 @@ final class ChunkTable {
 
     private static final long MIN_TYPICAL_CHUNK_BYTES = 16 << 10;
 
+    /** A group without a new chunk for this long has probably lost its origin. */
+    private static final long GROUP_IDLE_MILLIS = 15_000;
+
+    /** The writes of the chunks of one group. */
+    private record GroupSize(long byteCount, long writeCount, long lastChunkMillis) {
+        static GroupSize ofChunk(byte[] step, boolean isCaptured, long nowMillis) {
+            int writeCount = Step.countChunkWrites(step);
+            return new GroupSize(writeCount == 0 ? 0 : step.length * (isCaptured ? 2L : 1L), writeCount, nowMillis);
+        }
+
+        GroupSize addSize(GroupSize later) {
+            return new GroupSize(byteCount + later.byteCount, writeCount + later.writeCount, later.lastChunkMillis);
+        }
+
+        /** The origin has limited the captured size to a third of the heap, in which it counted half of each key's overhead. */
+        long estimateHeapBytes() {
+            long overheadBytes = writeCount * HeapSizeTable.KEY_OVERHEAD_BYTES;
+            return Math.min(byteCount + overheadBytes, Runtime.getRuntime().maxMemory() / 3) + overheadBytes;
+        }
+    }
+
     private final StoreWriter writer;
 
     /** Copies of stored chunks, by the key of their first. They affect only speed, and differ between sites. */
@@ -28,15 +49,19 @@ final class ChunkTable {
     /** By the same key, how many chunks from the first on this run has stored. Counting them in the store reads them all. */
     private final NavigableMap<byte[], Integer> storedCounts = new TreeMap<>(Arrays::compareUnsigned);
 
+    /** By the same key. */
+    private final NavigableMap<byte[], GroupSize> groupSizes = new TreeMap<>(Arrays::compareUnsigned);
+
     ChunkTable(StoreWriter writer) {
         this.writer = writer;
     }
 
-    void store(int siteId, Message.Chunk chunk, @Nullable CapturedTables tables) {
+    void store(int siteId, Message.Chunk chunk, @Nullable CapturedTables tables, long nowMillis) {
         writer.put(getKey(siteId, chunk.groupId(), chunk.index()), chunk.step());
         byte[] firstKey = getKey(siteId, chunk.groupId(), 0);
         if (chunk.index() == storedCounts.getOrDefault(firstKey, 0)) {
             storedCounts.put(firstKey, chunk.index() + 1);
+            groupSizes.merge(firstKey, GroupSize.ofChunk(chunk.step(), tables != null, nowMillis), GroupSize::addSize);
         }
         StagedChunks staged = stagedGroups.computeIfAbsent(firstKey, _ -> new StagedChunks(writer, tables));
         if (chunk.index() == staged.steps.size() && countStagedBytes() < MAX_STAGED_HEAP_BYTES) {
@@ -58,6 +83,35 @@ final class ChunkTable {
         return stagedGroups.values().stream()
                 .mapToLong(StagedChunks::getHeapBytes)
                 .sum();
+    }
+
+    void discardStaged() {
+        stagedGroups.clear();
+    }
+
+    /** Returns the heap of the staged chunks, and of the commits of entry that are not staged. */
+    long estimateHeapBytes(DecodedEntry entry) {
+        long byteCount = countStagedBytes();
+        for (Message message : entry.getMessages()) {
+            if (message instanceof Message.Commit commit
+                    && commit.chunkCount() > 0
+                    && findStaged(entry.getOriginId(), commit) == null) {
+                GroupSize size = groupSizes.get(getKey(entry.getOriginId(), commit.chunkGroupId(), 0));
+                // Without a size, an earlier run has stored the first chunks.
+                byteCount += size != null ? size.estimateHeapBytes() : 2 * estimateBytes(entry.getOriginId(), commit);
+            }
+        }
+        return byteCount;
+    }
+
+    /** Returns the heap of the largest group that still grows, or that of the staged chunks if it is more. */
+    long estimatePendingBytes(long nowMillis) {
+        return groupSizes.isEmpty()
+                ? 0
+                : groupSizes.values().stream()
+                        .filter(size -> nowMillis - size.lastChunkMillis() < GROUP_IDLE_MILLIS)
+                        .mapToLong(GroupSize::estimateHeapBytes)
+                        .reduce(countStagedBytes(), Math::max);
     }
 
     /** Must get the writes of each commit that is not staged. */
@@ -108,6 +162,7 @@ final class ChunkTable {
 
     void discardGroup(int siteId, long groupId) {
         stagedGroups.remove(getKey(siteId, groupId, 0));
+        groupSizes.remove(getKey(siteId, groupId, 0));
         int storedCount = Objects.requireNonNullElse(storedCounts.remove(getKey(siteId, groupId, 0)), 0);
         for (int index = 0; index < storedCount; index++) {
             writer.delete(getKey(siteId, groupId, index));
@@ -119,6 +174,7 @@ final class ChunkTable {
     void discardSite(int siteId) {
         byte[] start = beginKey(siteId).toByteArray();
         stagedGroups.keySet().removeIf(key -> Arrays.mismatch(key, start) == start.length);
+        groupSizes.keySet().removeIf(key -> Arrays.mismatch(key, start) == start.length);
         storedCounts.keySet().removeIf(key -> Arrays.mismatch(key, start) == start.length);
         deleteRows(start, beginKey(siteId + 1).toByteArray());
     }

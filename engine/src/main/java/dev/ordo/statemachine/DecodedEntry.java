@@ -126,4 +126,15 @@ public final class DecodedEntry {
     void setStateDigest(long stateDigest) {
         this.stateDigest = stateDigest;
     }
+
+    /** Returns whether it has a chunk, or the commit of chunks. */
+    public boolean hasChunkedTransaction() {
+        for (Message message : getMessages()) {
+            if (message instanceof Message.Chunk
+                    || (message instanceof Message.Commit commit && commit.chunkCount() > 0)) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

@@ -48,6 +48,7 @@ public final class StateMachine {
     private volatile boolean isReplayEnabled;
     private volatile int clusterVersion;
     private volatile int requestGeneration;
+    private volatile long pendingCommitBytes;
 
     /** Resumes after the store's published seqno. With isOracleEnabled it replays certified transactions too. */
     public StateMachine(Store store, SqlEngine sqlEngine, CatalogStore catalogStore, boolean isOracleEnabled) {
@@ -175,6 +176,19 @@ public final class StateMachine {
         return heapShortages.findShortage(entry, getOrderState().getConfiguration(), heapBytes);
     }
 
+    /** Returns the heap that chunks take until entry is applied. Beyond freeBytes, it drops the staged ones first. */
+    public long limitChunkHeap(DecodedEntry entry, long freeBytes) {
+        if (chunks.estimateHeapBytes(entry) > freeBytes) {
+            chunks.discardStaged();
+        }
+        return chunks.estimateHeapBytes(entry);
+    }
+
+    /** Returns the heap that the next commit of the published chunks may take. Thread-safe. */
+    public long getPendingCommitBytes() {
+        return pendingCommitBytes;
+    }
+
     /** Applies the next entry, and stores the outcomes in it. Readers see nothing of it before {@link #publish}. */
     public void apply(DecodedEntry entry) {
         Configuration previousConfiguration = getOrderState().getConfiguration();
@@ -221,6 +235,7 @@ public final class StateMachine {
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.publish();
         dictionary.publish();
+        pendingCommitBytes = chunks.estimatePendingBytes(record.getOrderedTimeMillis());
         isReplayEnabled = record.isReplayEnabled;
         clusterVersion = record.getClusterVersion();
         requestGeneration = record.requestGeneration;
@@ -288,7 +303,8 @@ public final class StateMachine {
             }
             case Message.WatchTable watch -> watches.watchTable(watch.storageId(), record.getOrderedTimeMillis());
             case Message.Attach attach -> AttachmentTable.attach(writer, originSiteId, attach);
-            case Message.Chunk chunk -> chunks.store(originSiteId, chunk, changes.getTables());
+            case Message.Chunk chunk ->
+                chunks.store(originSiteId, chunk, changes.getTables(), record.getOrderedTimeMillis());
             case Message.DiscardChunks discard -> chunks.discardGroup(originSiteId, discard.groupId());
             case Message.Define define -> dictionary.define(define.definition(), writer);
             case Message.FinalizeUpgrade upgrade -> {

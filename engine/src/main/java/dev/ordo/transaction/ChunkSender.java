@@ -6,6 +6,7 @@ import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.commit.TrafficClass;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Step;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,9 +34,11 @@ final class ChunkSender {
     private static final byte[] SENT_CHUNK = {};
 
     private final SiteServices site;
+    private final RecordingTransaction transaction;
     private final long groupId;
     private final List<byte[]> chunks;
     private final Consumer<Boolean> listener;
+    private long unsentBytes;
     private int sentCount;
     private int answeredCount;
     private int pendingWriteCount;
@@ -43,10 +46,17 @@ final class ChunkSender {
     private long lastSendNanos;
 
     /** listener gets true when the last chunk has been applied, or false when the transfer is given up. */
-    ChunkSender(SiteServices site, long groupId, List<byte[]> chunks, Consumer<Boolean> listener) {
+    ChunkSender(
+            SiteServices site,
+            RecordingTransaction transaction,
+            long groupId,
+            List<byte[]> chunks,
+            Consumer<Boolean> listener) {
         this.site = site;
         this.groupId = groupId;
+        this.transaction = transaction;
         this.chunks = chunks;
+        this.unsentBytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
         this.listener = listener;
         this.lastSendNanos = site.scheduler.getNanoTime();
     }
@@ -57,7 +67,9 @@ final class ChunkSender {
 
     private void sendNextChunks() {
         long nowNanos = site.scheduler.getNanoTime();
-        if (hasFailed || site.lease.isRevoked() || nowNanos - lastSendNanos > CHUNK_TIMEOUT_NANOS) {
+        boolean isEvicted = unsentBytes >= HeapBudget.MIN_LIMITED_BYTES && site.heapBudget.isOvercommitted();
+        if (hasFailed || isEvicted || site.lease.isRevoked() || nowNanos - lastSendNanos > CHUNK_TIMEOUT_NANOS) {
+            Collections.fill(chunks, SENT_CHUNK);
             listener.accept(false);
             return;
         }
@@ -65,20 +77,25 @@ final class ChunkSender {
         while (sentCount < chunks.size() && byteCount < MAX_BYTES_PER_INTERVAL && canSend()) {
             lastSendNanos = nowNanos;
             byte[] step = chunks.set(sentCount, SENT_CHUNK);
-            byteCount += step.length;
+            int chunkBytes = step.length;
+            byteCount += chunkBytes;
+            site.pendingChunkBytes += chunkBytes;
             int writeCount = Step.countChunkWrites(step);
             pendingWriteCount += writeCount;
             Futures.whenDone(
                     site.submitter.submit(new Message.Chunk(groupId, sentCount++, step), CHUNK_TIMEOUT_NANOS, null),
-                    delivery -> handleDelivery(delivery, writeCount));
+                    delivery -> handleDelivery(delivery, writeCount, chunkBytes));
         }
+        unsentBytes -= byteCount;
+        transaction.shrinkReservation(unsentBytes);
         if (sentCount < chunks.size()) {
             site.scheduler.schedule(this::sendNextChunks, byteCount == 0 ? RETRY_NANOS : SEND_INTERVAL_NANOS);
         }
     }
 
     /** The commit's timeout starts only after the last answer, since slow links can take longer for the chunks in flight. */
-    private void handleDelivery(Submitter.Delivery delivery, int writeCount) {
+    private void handleDelivery(Submitter.Delivery delivery, int writeCount, int chunkBytes) {
+        site.pendingChunkBytes -= chunkBytes;
         pendingWriteCount -= writeCount;
         hasFailed |= !(delivery instanceof Submitter.Applied);
         if (++answeredCount == chunks.size()) {
@@ -89,9 +106,10 @@ final class ChunkSender {
     /** No more than one window waits at the site, so that no chunk times out there. */
     private boolean canSend() {
         SendQueue queue = site.submitter.getQueue(TrafficClass.BULK);
-        return queue.getPendingBytes() < MAX_PENDING_BYTES
-                && queue.getQueuedBytes()
-                        < Math.min(site.submitter.getEffectiveWindowBytes(), site.submitter.getBulkLimitBytes())
+        long windowBytes = Math.min(site.submitter.getEffectiveWindowBytes(), site.submitter.getBulkLimitBytes());
+        boolean isQueueShort = queue.getPendingBytes() < MAX_PENDING_BYTES && queue.getQueuedBytes() < windowBytes;
+        // Commits without chunks can keep the queue long, so the chunks always get one window.
+        return (isQueueShort || site.pendingChunkBytes < Math.min(MAX_PENDING_BYTES, windowBytes))
                 && pendingWriteCount < MAX_PENDING_WRITE_COUNT
                 && site.store.getWritePressure() < MAX_WRITE_PRESSURE
                 && site.lease.isCurrent();

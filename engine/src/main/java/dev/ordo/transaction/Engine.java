@@ -295,6 +295,16 @@ public final class Engine implements AutoCloseable {
         return site.stateMachine.findHeapShortage(entry, heapBytes);
     }
 
+    /** Returns false if the next entry should wait for heap, which the store frees as it publishes. Apply thread only. */
+    public boolean tryAdmitEntry(DecodedEntry entry) {
+        return site.heapBudget.tryAdmitEntry(entry);
+    }
+
+    /** Waits for a limited time until {@link #tryAdmitEntry} succeeds. All earlier entries must be published. */
+    public void awaitAdmission(DecodedEntry entry) {
+        site.heapBudget.awaitAdmission(entry);
+    }
+
     /**
      * Shows the applied entries to readers, and answers their clients.
      *

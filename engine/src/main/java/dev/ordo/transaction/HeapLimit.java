@@ -14,6 +14,8 @@ import dev.ordo.statemachine.SlotTable;
 import dev.ordo.statemachine.Write;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,12 @@ final class HeapLimit {
 
     private final SiteServices site;
     private boolean isDeclared;
+    private volatile long maxTransactionBytes;
     private volatile @Nullable CapturedTables cachedTables;
     private final AtomicLong inFlightByteCount = new AtomicLong();
+
+    /** The transactions in flight whose chunks are all sent, and whose commits may therefore share an entry. */
+    private final Map<RecordingTransaction, Long> submittedBytesByTransaction = new ConcurrentHashMap<>();
 
     HeapLimit(SiteServices site) {
         this.site = site;
@@ -101,10 +107,25 @@ final class HeapLimit {
         return !hasSlot;
     }
 
+    /** Returns false while the commit of transaction and the submitted ones could exceed the limit of one transaction. It runs on the scheduler. */
+    boolean tryBeginSubmission(RecordingTransaction transaction) {
+        long submittedBytes = submittedBytesByTransaction.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        if (submittedBytes > 0 && submittedBytes + transaction.inFlightByteCount > maxTransactionBytes) {
+            return false;
+        }
+        if (transaction.inFlightByteCount != 0) {
+            submittedBytesByTransaction.put(transaction, transaction.inFlightByteCount);
+        }
+        return true;
+    }
+
     void releaseCommit(RecordingTransaction transaction) {
         if (transaction.inFlightByteCount != 0) {
             inFlightByteCount.addAndGet(-transaction.inFlightByteCount);
             transaction.inFlightByteCount = 0;
+            submittedBytesByTransaction.remove(transaction);
         }
     }
 
@@ -119,6 +140,7 @@ final class HeapLimit {
             return refusal;
         }
         transaction.inFlightByteCount = byteCount;
+        maxTransactionBytes = heap.byteCount() / HEAP_DIVISOR;
         long limitBytes = heap.byteCount() / IN_FLIGHT_HEAP_DIVISOR;
         if (inFlightByteCount.addAndGet(byteCount) <= limitBytes) {
             return null;

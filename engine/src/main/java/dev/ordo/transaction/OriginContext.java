@@ -713,7 +713,9 @@ final class OriginContext implements ExecutionContext {
     }
 
     private void reserveBytes(long byteCount) {
-        if (!connection.site.memory.tryReserve(byteCount)) {
+        boolean mayWait = !isNonBlocking && reservedByteCount + byteCount >= HeapBudget.MIN_LIMITED_BYTES;
+        if ((mayWait && !connection.site.heapBudget.awaitCapacity(byteCount, connection.client))
+                || !connection.site.memory.tryReserve(byteCount)) {
             throw connection.site.memory.createExhaustedError();
         }
         reservedByteCount += byteCount;

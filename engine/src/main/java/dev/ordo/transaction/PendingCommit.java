@@ -22,6 +22,7 @@ final class PendingCommit {
     /** Applying a large transaction takes time, so its timeout grows by this much for each byte of its chunks. */
     private static final long TIMEOUT_NANOS_PER_BYTE = 230;
 
+    private static final long SUBMISSION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long DISCARD_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A commit passes these in order, and skips those that it does not need. */
@@ -159,12 +160,14 @@ final class PendingCommit {
             submitCommit();
         } else {
             enterState(State.SENDING_CHUNKS);
-            new ChunkSender(site, message.chunkGroupId(), chunks, this::handleChunksEnd).start();
+            new ChunkSender(site, transaction, message.chunkGroupId(), chunks, this::handleChunksEnd).start();
         }
     }
 
     private void handleChunksEnd(boolean isSent) {
-        if (isSent) {
+        if (isSent && !site.heapLimit.tryBeginSubmission(transaction)) {
+            site.scheduler.schedule(() -> handleChunksEnd(!site.lease.isRevoked()), SUBMISSION_RETRY_NANOS);
+        } else if (isSent) {
             deadlineNanos = site.scheduler.getNanoTime()
                     + site.timeouts.submissionNanos()
                     + chunkBytes * TIMEOUT_NANOS_PER_BYTE;

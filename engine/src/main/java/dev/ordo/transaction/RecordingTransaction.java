@@ -77,6 +77,7 @@ final class RecordingTransaction extends BufferedTransaction {
             @Nullable String replayObstacle,
             boolean hasUnrecordedReads) {}
 
+    final ClientContext client;
     final EscrowReads escrowReads;
     final CatalogReads catalogReads;
     final MemberScans memberScans;
@@ -89,8 +90,6 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** See {@link PublishedWrites#listWrites}. */
     Set<Integer> orderedStorageIds = Set.of();
-
-    private long remainingStoreWaitNanos = MemoryBudget.MAX_STORE_WAIT_NANOS;
 
     /** The net writes that the change stream needs in this order. */
     List<Write> orderedWrites = List.of();
@@ -149,9 +148,15 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Takes over snapshot, and reads it through reader. */
     RecordingTransaction(
-            SiteServices site, Snapshot snapshot, StoreReader reader, ReadMode mode, boolean isAlwaysReadOnly) {
+            SiteServices site,
+            ClientContext client,
+            Snapshot snapshot,
+            StoreReader reader,
+            ReadMode mode,
+            boolean isAlwaysReadOnly) {
         super(reader, mode);
         this.site = site;
+        this.client = client;
         this.escrowReads = new EscrowReads(this);
         this.catalogReads = new CatalogReads(site, this);
         this.memberScans = new MemberScans(site, this);
@@ -472,8 +477,16 @@ final class RecordingTransaction extends BufferedTransaction {
     void releaseResources() {
         releaseClaimsFrom(0);
         site.heapLimit.releaseCommit(this);
-        site.memory.release(reservedByteCount);
-        reservedByteCount = 0;
+        shrinkReservation(0);
+    }
+
+    /** Keeps at most byteCount reserved, for the unsent chunks of its commit. */
+    void shrinkReservation(long byteCount) {
+        if (byteCount < reservedByteCount) {
+            site.memory.release(reservedByteCount - byteCount);
+            reservedByteCount = byteCount;
+            site.heapBudget.recordReservation(this, 0);
+        }
     }
 
     @Override
@@ -700,12 +713,21 @@ final class RecordingTransaction extends BufferedTransaction {
                 && readByteCount + (long) reads.size() * READ_OVERHEAD_BYTES > RESERVATION_BYTES / 2) {
             abandonReadSet(
                     createLimitError("it began read-only, and its reads exceed maxByteCount=" + RESERVATION_BYTES / 2));
-        } else if (!tryReserveMemory(read.getByteCount())) {
+        } else if (!tryReserveRead(read)) {
             abandonReadSet(site.memory.createExhaustedError());
         } else {
             reads.add(read);
             rangeRowCount += read.rowCount();
             readByteCount += read.getByteCount();
+        }
+    }
+
+    /** It never throws, because a rollback records the ranges of the cursors that it closes. */
+    private boolean tryReserveRead(Read read) {
+        try {
+            return tryReserveMemory(read.getByteCount());
+        } catch (SqlException _) {
+            return false; // The wait was interrupted.
         }
     }
 
@@ -746,13 +768,13 @@ final class RecordingTransaction extends BufferedTransaction {
         if (missingByteCount <= 0) {
             return true;
         }
-        if (getReadMode() == ReadMode.BLOCKING && getWriteByteCount() > LARGE_BYTE_COUNT) {
-            remainingStoreWaitNanos = site.memory.awaitStore(site.store, remainingStoreWaitNanos);
-        }
-        if (!site.memory.tryReserve(missingByteCount + RESERVATION_BYTES)) {
+        boolean mayWait = getReadMode() == ReadMode.BLOCKING && neededByteCount >= HeapBudget.MIN_LIMITED_BYTES;
+        if ((mayWait && !site.heapBudget.awaitCapacity(missingByteCount, client))
+                || !site.memory.tryReserve(missingByteCount + RESERVATION_BYTES)) {
             return false;
         }
         reservedByteCount += missingByteCount + RESERVATION_BYTES;
+        site.heapBudget.recordReservation(this, reservedByteCount);
         return true;
     }
 

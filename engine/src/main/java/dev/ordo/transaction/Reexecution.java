@@ -77,7 +77,8 @@ final class Reexecution {
             return null;
         }
         Snapshot latest = site.store.acquireSnapshot();
-        RecordingTransaction replacement = new RecordingTransaction(site, latest, latest, ReadMode.BLOCKING, false);
+        RecordingTransaction replacement =
+                new RecordingTransaction(site, current.client, latest, latest, ReadMode.BLOCKING, false);
         RecordingTransaction unused = replacement;
         try {
             for (RecordingTransaction.StepEnd step : transaction.getSteps()) {

@@ -53,6 +53,7 @@ final class SiteServices {
     final Counters counters = new Counters();
     final HeapLimit heapLimit = new HeapLimit(this);
     final MemoryBudget memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+    final HeapBudget heapBudget = new HeapBudget(this);
     final SessionRegistry sessions = new SessionRegistry(Runtime.getRuntime().maxMemory() / 4);
     final StatementStatistics statements = new StatementStatistics();
     final HotRows hotRows = new HotRows();
@@ -81,6 +82,9 @@ final class SiteServices {
     final Committer committer;
     final SchemaChangeExpiry schemaChanges;
     final RequestFilterBackfill requestBackfill;
+
+    /** The size of the chunks that are submitted and not answered. It belongs to the scheduler. */
+    long pendingChunkBytes;
 
     private final RandomGenerator random;
 

@@ -700,7 +700,8 @@ public final class Transaction {
 
     private RecordingTransaction startRecording(Snapshot snapshot, StoreReader reader, ReadMode mode) {
         // The end of an earlier savepoint may end the read-only mode.
-        recording = new RecordingTransaction(site, snapshot, reader, mode, options.isReadOnly() && !hasSavepoints);
+        recording = new RecordingTransaction(
+                site, connection.client, snapshot, reader, mode, options.isReadOnly() && !hasSavepoints);
         recording.setWriteForbidden(options.isReadOnly());
         return recording;
     }

@@ -16,6 +16,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -49,6 +50,9 @@ public final class LocalEngine implements AutoCloseable {
         MemoryStore memoryStore = new MemoryStore();
         Store store = Reflection.newProxy(Store.class, (_, method, arguments) -> {
             try {
+                if (Set.of("getOverlayBytes", "getReclaimableBytes").contains(method.getName())) {
+                    return (long) (writePressure * Runtime.getRuntime().maxMemory() / 2);
+                }
                 return method.getName().endsWith("Pressure")
                         ? (Object) writePressure
                         : method.invoke(memoryStore, arguments);

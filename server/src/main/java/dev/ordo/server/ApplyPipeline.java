@@ -248,6 +248,15 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                     // Its decoding may wait for this publication.
                     publishEntries(unpublishedEntries, System.nanoTime() - batch.deliveryNanos());
                 }
+                DecodedEntry decoded = slot.decoded().exceptionally(_ -> null).join();
+                if (decoded != null && !engine.tryAdmitEntry(decoded)) {
+                    if (!unpublishedEntries.isEmpty()) {
+                        publishEntries(unpublishedEntries, System.nanoTime() - batch.deliveryNanos());
+                    }
+                    progress = null; // The entry does not cause this wait.
+                    engine.awaitAdmission(decoded);
+                    progress = new Progress(slot.entry(), System.nanoTime());
+                }
                 if (unpublishedEntries.isEmpty()) {
                     publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
                 }

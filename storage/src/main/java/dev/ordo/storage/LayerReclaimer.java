@@ -3,13 +3,16 @@ package dev.ordo.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,11 @@ final class LayerReclaimer {
     /** The writer never again uses a base before this seqno. */
     private volatile long currentBaseSeqno;
 
+    /** The sizes of the written generations that the current layers may still have, by their last seqnos. */
+    private final NavigableMap<Long, Long> writtenBytesBySeqno = new ConcurrentSkipListMap<>();
+
+    private volatile long retiredBytes;
+
     LayerReclaimer(long maxPinnedBytes, Path spillDirectory) {
         this.spillDirectory = spillDirectory;
         this.maxPinnedBytes = maxPinnedBytes;
@@ -42,6 +50,20 @@ final class LayerReclaimer {
 
     void addBase(BaseSnapshot base) {
         bases.add(base);
+    }
+
+    void recordWritten(Generation generation) {
+        writtenBytesBySeqno.put(generation.getLastSeqno(), generation.getSizeBytes());
+    }
+
+    /** Returns the heap of the written generations that are not yet reclaimed or counted as pinned. Thread-safe. */
+    long getWrittenBytes() {
+        return writtenBytesBySeqno.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Returns the heap that only old snapshots need. Thread-safe. */
+    long getPinnedBytes() {
+        return retiredBytes;
     }
 
     /** Called by the writer after it replaced {@code layers} with ones on the base at {@code nextBaseSeqno}. */
@@ -75,6 +97,7 @@ final class LayerReclaimer {
         });
         closeUnusedSpills();
         limitPinnedBytes(minBaseSeqno);
+        writtenBytesBySeqno.headMap(minBaseSeqno, true).clear();
         return !bases.isEmpty();
     }
 
@@ -86,7 +109,7 @@ final class LayerReclaimer {
     }
 
     /** Frees the heap that {@code layers} pin, unless the current layers share it. */
-    private void unpinGenerations(Layers layers, long minBaseSeqno) {
+    private void unpinGenerations(Layers layers, long minBaseSeqno, boolean mayExpire) {
         Generation[] generations = layers.getPinnedGenerations();
         if (generations.length == 0 || generations[0].previousSeqno >= minBaseSeqno) {
             return;
@@ -96,7 +119,9 @@ final class LayerReclaimer {
             SpilledGeneration copy = spilledById.get(generation.id);
             copy = copy == null ? trySpill(generation) : copy;
             if (copy == null) {
-                layers.expire();
+                if (mayExpire) {
+                    layers.expire();
+                }
                 return;
             }
             spilledById.put(generation.id, copy);
@@ -121,7 +146,7 @@ final class LayerReclaimer {
             return new SpilledGeneration(generation, spillDirectory);
         } catch (IOException e) {
             LOG.warn(
-                    "An old snapshot expires, because its rows cannot be written to directory={}: {}",
+                    "An old snapshot may expire, because its rows cannot be written to directory={}: {}",
                     spillDirectory,
                     e.toString());
             return null;
@@ -132,9 +157,15 @@ final class LayerReclaimer {
         Set<Generation> counted = new HashSet<>();
         long pinnedBytes = 0;
         for (Layers layers : retired.reversed()) {
-            // The newest retired layers are exempt, so that one huge transaction does not expire all readers.
-            if (pinnedBytes > maxPinnedBytes && counted.size() > MIN_RETAINED_GENERATION_COUNT) {
-                unpinGenerations(layers, minBaseSeqno);
+            boolean addsLargeEntry = Arrays.stream(layers.getPinnedGenerations())
+                    .anyMatch(generation -> generation.previousSeqno < minBaseSeqno
+                            && generation.getSizeBytes() > maxPinnedBytes
+                            && !counted.contains(generation));
+            // The newest retired layers never expire, so that one huge transaction does not fail all readers.
+            boolean mayExpire =
+                    pinnedBytes > maxPinnedBytes && (addsLargeEntry || counted.size() > MIN_RETAINED_GENERATION_COUNT);
+            if (mayExpire || addsLargeEntry) {
+                unpinGenerations(layers, minBaseSeqno, mayExpire);
             }
             for (Generation generation : layers.getPinnedGenerations()) {
                 if (generation.previousSeqno < minBaseSeqno && counted.add(generation)) {

@@ -24,6 +24,7 @@ public final class RocksStore implements Store {
     private final Path directory;
     private final StoreOptions options;
     private final BaseSnapshot.Context context;
+    private final LayerReclaimer reclaimer;
     private final WriteBehind writeBehind;
     private final OverlayWriter writer;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -54,7 +55,7 @@ public final class RocksStore implements Store {
             throw e;
         }
         this.context = new BaseSnapshot.Context(database, tree, new RowCache(options.rowCacheBytes(), recentWrites));
-        LayerReclaimer reclaimer = new LayerReclaimer(options.overlayBytes(), directory);
+        this.reclaimer = new LayerReclaimer(options.overlayBytes(), directory);
         this.writeBehind = new WriteBehind(context, options, reclaimer, seqno, isOnlyCopy);
         this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
         writeBehind.start();
@@ -144,6 +145,16 @@ public final class RocksStore implements Store {
     @Override
     public double getBacklogPressure() {
         return computePressure(writeBehind.getBacklogBytes());
+    }
+
+    @Override
+    public long getOverlayBytes() {
+        return getReclaimableBytes() + reclaimer.getPinnedBytes();
+    }
+
+    @Override
+    public long getReclaimableBytes() {
+        return writeBehind.getSealedBytes() + reclaimer.getWrittenBytes();
     }
 
     private double computePressure(long unwrittenBytes) {

@@ -39,6 +39,16 @@ public interface Store extends AutoCloseable {
         return getWritePressure();
     }
 
+    /** Returns the heap of the sealed generations: those that are unwritten, and those that snapshots pin. */
+    default long getOverlayBytes() {
+        return 0;
+    }
+
+    /** Returns the part of {@link #getOverlayBytes} that is freed, or left to old snapshots, as the writer keeps publishing. */
+    default long getReclaimableBytes() {
+        return 0;
+    }
+
     /** Stops the store. The writer must be idle; snapshots that are still held stay readable until closed. */
     @Override
     void close();

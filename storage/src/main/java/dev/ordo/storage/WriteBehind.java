@@ -226,6 +226,7 @@ final class WriteBehind implements Runnable {
             writeGeneration(generation);
             BaseSnapshot base = new BaseSnapshot(context, generation.getLastSeqno());
             reclaimer.addBase(base);
+            reclaimer.recordWritten(generation);
             latestBase = base;
             sealedBytes.addAndGet(-generation.getSizeBytes());
             sealed.remove();

@@ -1,0 +1,134 @@
+package dev.ordo.transaction;
+
+import com.google.common.annotations.VisibleForTesting;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.transaction.activity.SessionActivity;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Bounds the sum of what the {@link MemoryBudget}, the store's overlay and the large commits of any origin take of the heap. An ordered
+ * commit cannot be refused, so the open transactions wait for it, or fail. Thread-safe.
+ */
+final class HeapBudget {
+    /** A smaller transaction or statement neither waits nor fails here. */
+    static final long MIN_LIMITED_BYTES = 1 << 20;
+
+    private static final long GROWTH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long ENTRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    @VisibleForTesting
+    volatile long heapBytes = Runtime.getRuntime().maxMemory();
+
+    private final SiteServices site;
+    private final Map<RecordingTransaction, Long> reservedBytesByTransaction = new ConcurrentHashMap<>();
+
+    /** The heap for which the apply thread waits, or 0. */
+    private volatile long awaitedBytes;
+
+    HeapBudget(SiteServices site) {
+        this.site = site;
+    }
+
+    /** Blocks until the reservations can grow by byteCount. Returns false if they cannot in time. It throws if client is interrupted. */
+    boolean awaitCapacity(long byteCount, ClientContext client) {
+        for (long waitNanos = 0; !hasCapacity(byteCount); waitNanos += POLL_NANOS) {
+            if (waitNanos >= GROWTH_TIMEOUT_NANOS || isOvercommitted()) {
+                return false;
+            }
+            client.checkInterrupted();
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        return true;
+    }
+
+    private boolean hasCapacity(long byteCount) {
+        long reservedBytes = site.memory.getReservedBytes() + byteCount;
+        long commitBytes = site.stateMachine.getPendingCommitBytes();
+        return reservedBytes + commitBytes + site.store.getOverlayBytes() <= getLimitBytes()
+                || isNegligible(reservedBytes)
+                || isNegligible(commitBytes + site.store.getReclaimableBytes());
+    }
+
+    /** Returns whether entry can be applied now, or waiting would free no heap for it. Apply thread only. */
+    boolean tryAdmitEntry(DecodedEntry entry) {
+        if (!entry.hasChunkedTransaction()) {
+            return true;
+        }
+        long reservedBytes = site.memory.getReservedBytes();
+        long freeBytes = getLimitBytes() - reservedBytes - site.store.getOverlayBytes();
+        long neededBytes = site.stateMachine.limitChunkHeap(entry, freeBytes);
+        awaitedBytes = neededBytes;
+        boolean isAdmitted =
+                neededBytes <= freeBytes || (isNegligible(site.store.getReclaimableBytes()) && !isOvercommitted());
+        if (isAdmitted) {
+            awaitedBytes = 0;
+        }
+        return isAdmitted;
+    }
+
+    /** Waits until entry is admitted, or for the timeout. The store must have no unpublished entry. Apply thread only. */
+    void awaitAdmission(DecodedEntry entry) {
+        for (long waitNanos = POLL_NANOS;
+                waitNanos < ENTRY_TIMEOUT_NANOS && !tryAdmitEntry(entry);
+                waitNanos += POLL_NANOS) {
+            if (waitNanos % EVICTION_INTERVAL_NANOS == 0) {
+                evictLargestTransaction();
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+            site.store.getWriter().publish(); // Only this drops the written generations.
+        }
+        awaitedBytes = 0;
+    }
+
+    /** Returns whether the apply thread waits for heap that only the end of open transactions can free. */
+    boolean isOvercommitted() {
+        long neededBytes = awaitedBytes;
+        long reservedBytes = site.memory.getReservedBytes();
+        return neededBytes > 0 && !isNegligible(reservedBytes) && neededBytes + reservedBytes > getLimitBytes();
+    }
+
+    /** Records that the end of the session of transaction would free byteCount. */
+    void recordReservation(RecordingTransaction transaction, long byteCount) {
+        if (byteCount >= MIN_LIMITED_BYTES) {
+            reservedBytesByTransaction.put(transaction, byteCount);
+        } else {
+            reservedBytesByTransaction.remove(transaction);
+        }
+    }
+
+    /** Ends the session with the largest open transaction if {@link #isOvercommitted}. An idle one can fail in no other way. */
+    private void evictLargestTransaction() {
+        reservedBytesByTransaction.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(_ -> isOvercommitted())
+                .ifPresent(largest -> terminateSession(largest.getKey(), largest.getValue()));
+    }
+
+    private void terminateSession(RecordingTransaction transaction, long reservedBytes) {
+        reservedBytesByTransaction.remove(transaction);
+        SessionActivity session = site.sessions.findSession(transaction.client.getProcessId());
+        if (session != null) {
+            session.control.terminate(new SqlException(
+                            SqlState.OUT_OF_MEMORY,
+                            "terminating connection: a large commit needs the heap of this transaction, reservedBytes="
+                                    + reservedBytes)
+                    .withHint("Retry the transaction. Run fewer large ones at once, or raise memory.budget."));
+        }
+    }
+
+    /** The last quarter is for the sessions, the caches and the garbage collector. */
+    private long getLimitBytes() {
+        return heapBytes / 4 * 3;
+    }
+
+    private boolean isNegligible(long byteCount) {
+        return byteCount <= heapBytes / 16;
+    }
+}
