@@ -8,9 +8,8 @@ Symptom: Site 1 draws 1 and site 2 draws 33. `setval(s, 32)` at site 1, meant to
 
 Cause: Each site has its own block, so the `setval` goes back. PostgreSQL does the same with CACHE.
 
-Fix: None. In a statement of its own, the call is the same as a deliberate reset, which must go back. `setval(s, nextval(s) + n)` is safe,
-except with CYCLE or after its transaction has read `last_value`, where it acts as a plain `setval`. No fix was tried for those two.
+Fix: None. In a statement of its own, the call is the same as a deliberate reset, which must go back. `setval(s, nextval(s) + n)` is safe.
 
 Failed attempts: none.
 
-Test: `SetvalRollbackTest.rangeReservationInTwoStatementsRepeatsNoValue` and `rangeReservationOfACyclicSequenceRepeatsNoValue` are expected to fail.
+Test: `SetvalRollbackTest.rangeReservationInTwoStatementsRepeatsNoValue` is expected to fail.

@@ -18,6 +18,9 @@ final class HeapBudget {
     /** A smaller transaction or statement neither waits nor fails here. */
     static final long MIN_LIMITED_BYTES = 1 << 20;
 
+    /** The heap of an idle site. */
+private static final long BASE_HEAP_BYTES = 32 << 20;
+
     private static final long GROWTH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long ENTRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -123,9 +126,9 @@ final class HeapBudget {
         }
     }
 
-    /** The last quarter is for the sessions, the caches and the garbage collector. */
+    /** The rest is for the sessions, the caches, the broadcast and the garbage collector. */
     private long getLimitBytes() {
-        return heapBytes / 4 * 3;
+        return Math.max(heapBytes / 2, heapBytes / 3 * 2 - BASE_HEAP_BYTES);
     }
 
     private boolean isNegligible(long byteCount) {

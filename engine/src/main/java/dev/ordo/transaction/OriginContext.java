@@ -486,7 +486,9 @@ final class OriginContext implements ExecutionContext {
             Long own = committed == null || !recording.privateSequences.continuesCounter(sequence, committed)
                     ? null
                     : connection.rangeReservations.takeOwnValues(committed, 1);
-            value = own != null ? own : recording.privateSequences.nextValue(sequence, committed);
+            value = own != null && sequence.isInRange(own)
+                    ? own
+                    : recording.privateSequences.nextValue(sequence, committed);
             if (committed == null) {
                 trackCreation(sequence, recording);
             }
@@ -606,11 +608,11 @@ final class OriginContext implements ExecutionContext {
         Sequence committed = findInSnapshot(sequence, recording);
         if (committed == null
                 || !recording.privateSequences.continuesCounter(sequence, committed)
-                || recording.privateSequences.usesCounter(sequence.oid())) {
+                || !committed.isInRange(counter.lastValue())) {
             return false;
         }
-        if (connection.rangeReservations.tryClaimValues(committed, valueCount)) {
-            recording.privateSequences.recordClaim(sequence.oid());
+        recording.privateSequences.recordClaim(sequence.oid()); // A failed claim changes the counter too.
+        if (connection.rangeReservations.tryClaimValues(committed, valueCount, counter)) {
             return true;
         }
         throw new StatementAbort(

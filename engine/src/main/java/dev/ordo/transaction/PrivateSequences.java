@@ -65,9 +65,7 @@ final class PrivateSequences {
     long nextValue(Sequence sequence, @Nullable Sequence committed) {
         byte[] counterKey = CatalogKeys.encodeCounterKey(sequence.oid());
         long tag = CapturedValues.getSequenceTag(sequence);
-        if (committed != null
-                && (!committed.isCyclic() || hasSameCycle(committed, sequence))
-                && !transaction.isWritten(counterKey)) {
+        if (committed != null && continuesCounter(sequence, committed)) {
             Long reserved = findReservedValue(sequence, committed);
             if (reserved != null) {
                 return reserved;
@@ -106,14 +104,16 @@ final class PrivateSequences {
                 || transaction.getReads().stream().anyMatch(read -> Arrays.equals(read.key(), counterKey));
     }
 
-    /** Returns whether sequence is committed, apart from calls of setval that have left its counter alone. */
+    /** Returns whether sequence draws from the reserved blocks of committed, its version in the snapshot. */
     boolean continuesCounter(Sequence sequence, Sequence committed) {
-        return (sequence.generation() == committed.generation() || differsOnlyBySetval(committed, sequence))
+        return (!committed.isCyclic() || hasSameCycle(committed, sequence))
                 && !transaction.isWritten(CatalogKeys.encodeCounterKey(sequence.oid()));
     }
 
     void recordClaim(int oid) {
-        deferredCounterReads.putIfAbsent(ByteBuffer.wrap(CatalogKeys.encodeCounterKey(oid)), Optional.empty());
+        byte[] counterKey = CatalogKeys.encodeCounterKey(oid);
+        deferredCounterReads.computeIfAbsent(
+                ByteBuffer.wrap(counterKey), _ -> Optional.ofNullable(transaction.dropPointReads(counterKey)));
     }
 
     boolean tryDeferCounterRead(Read.Kind kind, byte[] key) {

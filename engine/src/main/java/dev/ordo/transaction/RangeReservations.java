@@ -11,9 +11,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
 import dev.ordo.storage.ReadMode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +27,13 @@ final class RangeReservations {
     /** Consecutive values that only this connection draws, so that the next attempt of its statement succeeds. */
     private record OwnBlock(Sequence sequence, long nextValue, long valueCount) {}
 
+    /** The end of a claimed range, and the counter that setval asked for, which may lie between two values of sequence. */
+    private record Claim(Sequence sequence, long lastValue, SequenceStore.Counter counter) {}
+
     private final SiteServices site;
     private final Map<Integer, Usage> usagesByOid = new HashMap<>();
     private final Map<Integer, OwnBlock> blocksByOid = new HashMap<>();
-    private final Set<Integer> claimedOids = new HashSet<>();
+    private final Map<Integer, Claim> claimsByOid = new HashMap<>();
 
     RangeReservations(SiteServices site) {
         this.site = site;
@@ -40,7 +41,7 @@ final class RangeReservations {
 
     void beginStatement() {
         usagesByOid.clear();
-        claimedOids.clear();
+        claimsByOid.clear();
     }
 
     void recordDraw(int sequenceOid, long value) {
@@ -79,20 +80,19 @@ final class RangeReservations {
     @Nullable
     Integer countValues(Sequence sequence, SequenceStore.Counter counter) {
         Usage usage = usagesByOid.get(sequence.oid());
-        if (usage == null || sequence.isCyclic() || !sequence.isInRange(counter.lastValue())) {
+        if (usage == null || !sequence.isInRange(counter.lastValue())) {
             return null;
         }
         long distance = LongMath.saturatedSubtract(counter.lastValue(), usage.lastValue());
-        long count = distance / sequence.increment() - (counter.isCalled() ? 0 : 1);
-        return distance % sequence.increment() == 0
-                        && count >= -Math.min(1, usage.valueCount())
-                        && count <= MAX_VALUE_COUNT
-                ? Integer.valueOf((int) count)
-                : null;
+        long count = counter.isCalled()
+                ? Math.floorDiv(distance, sequence.increment())
+                : Math.ceilDiv(distance, sequence.increment()) - 1;
+        long minCount = distance % sequence.increment() == 0 ? -Math.min(1, usage.valueCount()) : 0;
+        return count >= minCount && count <= MAX_VALUE_COUNT ? Integer.valueOf((int) count) : null;
     }
 
-    /** Takes valueCount values, a result of {@link #countValues}. If others have one, it prepares the next attempt. It blocks. */
-    boolean tryClaimValues(Sequence sequence, int valueCount) {
+    /** Takes valueCount values, the result of {@link #countValues} for counter. If others have one, it prepares the next attempt. It blocks. */
+    boolean tryClaimValues(Sequence sequence, int valueCount, SequenceStore.Counter counter) {
         Usage usage = requireNonNull(usagesByOid.get(sequence.oid()));
         boolean isClaimed = blocksByOid.containsKey(sequence.oid())
                 ? takeOwnValues(sequence, valueCount) != null
@@ -102,10 +102,11 @@ final class RangeReservations {
                         valueCount,
                         () -> SequenceRecall.readLatestCounter(site, sequence).lastValue());
         if (isClaimed) {
-            recordUsage(sequence.oid(), usage.lastValue() + valueCount * sequence.increment(), valueCount);
-            claimedOids.add(sequence.oid());
+            long lastValue = usage.lastValue() + valueCount * sequence.increment();
+            recordUsage(sequence.oid(), lastValue, valueCount);
+            claimsByOid.put(sequence.oid(), new Claim(sequence, lastValue, counter));
         } else {
-            long neededCount = (usage.valueCount() + valueCount) * (claimedOids.contains(sequence.oid()) ? 2 : 1);
+            long neededCount = (usage.valueCount() + valueCount) * (claimsByOid.containsKey(sequence.oid()) ? 2 : 1);
             Outcome.Block block = site.sequences.reserveValues(sequence, Ints.saturatedCast(neededCount));
             blocksByOid.put(sequence.oid(), new OwnBlock(sequence, block.firstValue(), block.valueCount()));
         }
@@ -124,15 +125,28 @@ final class RangeReservations {
         }
     }
 
+    /** Makes the sequence continue at the counter of claim, unless a site has reserved later values. */
+    private void alignCounter(Claim claim) {
+        Sequence sequence = claim.sequence();
+        long nextValue = claim.counter().lastValue() + (claim.counter().isCalled() ? sequence.increment() : 0);
+        if (nextValue != claim.lastValue() + sequence.increment() && sequence.isBefore(claim.lastValue(), nextValue)) {
+            site.submitter
+                    .submit(new Message.ReturnSequenceValues(
+                            sequence.oid(), sequence.generation(), nextValue, claim.lastValue()))
+                    .join();
+        }
+    }
+
     /** Returns the site's values after the claimed ones, which the commit would discard, and lets transaction see that counter. */
     void endStatement(RecordingTransaction transaction) {
-        if (claimedOids.isEmpty() || site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION) {
+        if (claimsByOid.isEmpty() || site.stateMachine.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION) {
             return;
         }
-        for (int oid : claimedOids) {
+        for (int oid : claimsByOid.keySet()) {
             if (!transaction.privateSequences.usesCounter(oid)) {
                 returnOwnValues(oid);
                 site.sequences.returnValues(oid).join();
+                alignCounter(requireNonNull(claimsByOid.get(oid)));
             }
         }
         transaction.tryMoveSnapshot(ReadMode.BLOCKING);

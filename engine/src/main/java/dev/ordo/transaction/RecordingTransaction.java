@@ -561,6 +561,18 @@ final class RecordingTransaction extends BufferedTransaction {
         endStep(null, obstacle);
     }
 
+    /** Drops the point reads of key, and returns one of them or null. All other reads keep their indexes. */
+    @Nullable
+    Read dropPointReads(byte[] key) {
+        Read dropped = null;
+        for (int index = 0; index < reads.size(); index++) {
+            if (reads.get(index).end() == null && Arrays.equals(reads.get(index).key(), key)) {
+                dropped = reads.set(index, DROPPED_READ);
+            }
+        }
+        return dropped;
+    }
+
     /** Certifies range, a watched one, as a new last step that obstacle keeps from replay. */
     void addValidatedRange(Read range, String obstacle) {
         addRead(range);

@@ -78,7 +78,7 @@ final class Reexecution {
         }
         Snapshot latest = site.store.acquireSnapshot();
         RecordingTransaction replacement =
-                new RecordingTransaction(site, current.client, latest, latest, ReadMode.BLOCKING, false);
+                new RecordingTransaction(site, transaction.client, latest, latest, ReadMode.BLOCKING, false);
         RecordingTransaction unused = replacement;
         try {
             for (RecordingTransaction.StepEnd step : transaction.getSteps()) {

@@ -1,13 +1,11 @@
 package dev.ordo.transaction;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.ordo.sql.ResultColumn;
-import dev.ordo.sql.ast.DmlStatement;
-import dev.ordo.sql.ast.FromItem;
-import dev.ordo.sql.ast.Query;
-import dev.ordo.sql.ast.Statement;
-import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.ValueCodec;
@@ -21,9 +19,9 @@ import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.WouldBlockException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,10 +44,8 @@ final class ReturnedRows {
     private final CapturedStatement captured;
     private final int resultIndex;
     private @Nullable Set<byte[]> readRowKeys;
-    private @Nullable Comparison valueComparison;
-    private @Nullable Comparison rowComparison;
+    private @Nullable Comparison comparison;
     private int comparedRowCount;
-    private boolean hasJoin;
 
     /** Describes the rows from which the result column at resultIndex of the step at stepIndex stems. */
     ReturnedRows(
@@ -77,36 +73,12 @@ final class ReturnedRows {
                 && rows.getFirst()[resultIndex] != null) {
             return Status.RETURNED;
         }
-        if (rowComparison == null || comparedRowCount != rows.size()) {
+        if (comparison == null || comparedRowCount != rows.size()) {
             comparedRowCount = rows.size();
-            rowComparison = new Comparison(rows, readRowKeys, false);
-            valueComparison = mayJoinItself() ? new Comparison(rows, readRowKeys, true) : null;
-            hasJoin = valueComparison != null && containsJoin();
+            comparison = new Comparison(
+                    rows, readRowKeys, new ResultShape(captured.statement().getStatement()));
         }
-        Status status = rowComparison.getStatus(rowKey, wasRead);
-        return valueComparison == null || (status == Status.RETURNED && !hasJoin)
-                ? status
-                : valueComparison.getStatus(rowKey, wasRead);
-    }
-
-    /** Returns whether the table's columns in one result row may stem from several of its rows. */
-    private boolean mayJoinItself() {
-        Statement statement = captured.statement().getStatement();
-        List<String> names = SyntaxTrees.findAll(statement, FromItem.Relation.class).stream()
-                .map(relation -> relation.name().name())
-                .toList();
-        long targetCount = SyntaxTrees.findAll(statement, DmlStatement.class).stream()
-                .filter(dml -> !(dml instanceof Query))
-                .count();
-        return Set.copyOf(names).size() < names.size() || targetCount + (names.contains(table.name()) ? 1 : 0) > 1;
-    }
-
-    /** In a self-join, the key beside a value can be another row's. A subquery in a condition cannot cause that. */
-    private boolean containsJoin() {
-        Statement statement = captured.statement().getStatement();
-        return !SyntaxTrees.findAll(statement, FromItem.Join.class).isEmpty()
-                || SyntaxTrees.findAll(statement, Query.Select.class).stream()
-                        .anyMatch(select -> select.from().size() > 1);
+        return comparison.getStatus(rowKey, wasRead);
     }
 
     private int getWriteCount(int lastStepIndex) {
@@ -167,10 +139,18 @@ final class ReturnedRows {
         private final TableLayout layout = new TableLayout(table);
         private final List<ResultColumn> columns = captured.statement().getColumns();
         private final int[] resultIndexes;
+        private final boolean mayRepeatRows;
+
+        /** By row key, the versions that the statement has written. It may have returned any of them. */
+        private final SetMultimap<ByteBuffer, ByteBuffer> writtenProjections = HashMultimap.create();
+
+        private final Set<byte[]> writtenKeys = new TreeSet<>(Arrays::compareUnsigned);
         private final Multiset<ByteBuffer> returnedProjections = HashMultiset.create();
         private final Multiset<ByteBuffer> readProjections = HashMultiset.create();
 
-        Comparison(List<@Nullable Object[]> rows, Set<byte[]> rowKeys, boolean isValueOnly) {
+        Comparison(List<@Nullable Object[]> rows, Set<byte[]> rowKeys, ResultShape shape) {
+            boolean isValueOnly = shape.mayCombineRows(table);
+            mayRepeatRows = shape.mayRepeatRows();
             resultIndexes = IntStream.range(0, columns.size())
                     .filter(index -> isValueOnly
                             ? index == resultIndex
@@ -181,41 +161,56 @@ final class ReturnedRows {
                                     .oid())
                     .toArray();
             rows.forEach(row -> returnedProjections.add(encodeProjection(row, index -> index)));
-            for (byte[] key : rowKeys) {
-                ByteBuffer projection = readProjection(key, stepIndex);
-                if (projection != null && returnedProjections.contains(projection)) {
-                    readProjections.add(projection);
+            for (Write write : transaction.getWrites(getWriteCount(stepIndex - 1), getWriteCount(stepIndex))) {
+                byte[] value = write.value();
+                if (TableWatches.getStorageId(write.key()) == table.storageId()) {
+                    writtenKeys.add(write.key());
+                    if (value != null) {
+                        writtenProjections.put(ByteBuffer.wrap(write.key()), projectRow(write.key(), value));
+                    }
                 }
+            }
+            for (byte[] key : Sets.union(rowKeys, writtenKeys)) {
+                readProjections.addAll(listReturnedProjections(key));
             }
         }
 
         Status getStatus(byte[] rowKey, boolean wasRead) {
-            ByteBuffer before = readProjection(rowKey, stepIndex - 1);
-            ByteBuffer after = readProjection(rowKey, stepIndex);
-            int returnedCount = returnedProjections.count(after);
-            if (!Objects.equals(before, after)) {
-                // The statement may have returned it before, between or after its writes.
-                return returnedCount + returnedProjections.count(before) > 0 ? Status.RETURNED : Status.UNKNOWN;
+            boolean wasWritten = writtenKeys.contains(rowKey);
+            Status status = wasWritten ? Status.UNKNOWN : Status.NOT_RETURNED;
+            for (ByteBuffer projection : listReturnedProjections(rowKey)) {
+                int returnedCount = returnedProjections.count(projection);
+                int readCount = readProjections.count(projection);
+                if ((wasRead || wasWritten) && (readCount == 1 || (!mayRepeatRows && returnedCount >= readCount))) {
+                    return Status.RETURNED;
+                }
+                if (wasRead || returnedCount > readCount) {
+                    status = Status.UNKNOWN;
+                }
             }
-            if (returnedCount == 0 || (!wasRead && returnedCount <= readProjections.count(after))) {
-                return Status.NOT_RETURNED;
-            }
-            return wasRead && returnedCount >= readProjections.count(after) ? Status.RETURNED : Status.UNKNOWN;
+            return status;
         }
 
-        /** Returns null if the row did not exist after the step at lastStepIndex. */
-        private @Nullable ByteBuffer readProjection(byte[] rowKey, int lastStepIndex) {
-            transaction.setVisibleWriteCount(getWriteCount(lastStepIndex));
+        /** Returns the projections that the row had before or during the statement, as far as the result has them. */
+        private Set<ByteBuffer> listReturnedProjections(byte[] rowKey) {
+            Set<ByteBuffer> projections = new HashSet<>(writtenProjections.get(ByteBuffer.wrap(rowKey)));
+            transaction.setVisibleWriteCount(getWriteCount(stepIndex - 1));
             try {
                 byte[] value = transaction.getUnrecorded(rowKey);
-                return value == null
-                        ? null
-                        : encodeProjection(
-                                layout.decodeRow(rowKey, value),
-                                index -> table.getColumnIndex(columns.get(index).columnId()));
+                if (value != null) {
+                    projections.add(projectRow(rowKey, value));
+                }
             } finally {
                 transaction.setVisibleWriteCount(Integer.MAX_VALUE);
             }
+            projections.retainAll(returnedProjections);
+            return projections;
+        }
+
+        private ByteBuffer projectRow(byte[] rowKey, byte[] value) {
+            return encodeProjection(
+                    layout.decodeRow(rowKey, value),
+                    index -> table.getColumnIndex(columns.get(index).columnId()));
         }
 
         private ByteBuffer encodeProjection(@Nullable Object[] values, IntUnaryOperator valueIndexes) {

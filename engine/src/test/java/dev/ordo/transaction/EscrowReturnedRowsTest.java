@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write of an escrow column is a difference only in the rows whose values the client has received. */
 class EscrowReturnedRowsTest {
@@ -108,5 +109,32 @@ class EscrowReturnedRowsTest {
         resetBesideSale(query);
 
         assertThat(TestClient.catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE events b SET name = 'dance' FROM events a WHERE a.id = 3 AND b.id = 2 RETURNING a.sold, b.id",
+                "UPDATE events b SET sold = b.sold + 1 FROM events a WHERE a.id = 3 AND b.id = 2 RETURNING a.sold",
+                "DELETE FROM events a USING events b WHERE a.id = 3 AND b.id = 2 RETURNING a.sold, b.id",
+                "SELECT sold FROM events, (VALUES (1), (2)) copies WHERE name = 'play'",
+                "SELECT sold, generate_series(1, 2) FROM events WHERE name = 'play'"
+            })
+    void equalValueOfAnotherRowIdentifiesNoRow(String statement) {
+        resetBesideSale(statement);
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE events SET sold = sold + 1 WHERE id IN (SELECT id FROM events WHERE id > 1) RETURNING sold",
+                "UPDATE events SET sold = sold + 1 FROM (VALUES (2), (3)) chosen (id) WHERE events.id = chosen.id RETURNING events.id, sold",
+                "SELECT id, sold FROM events, (VALUES (1), (2)) copies"
+            })
+    void identifiesRowsWithEqualValuesByTheirKeysOrTheirCount(String statement) {
+        resetBesideSale(statement);
+        client.commit();
+        assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly("5");
     }
 }

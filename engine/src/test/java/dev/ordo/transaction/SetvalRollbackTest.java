@@ -84,8 +84,6 @@ class SetvalRollbackTest {
         client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 30)");
         client.commit();
 
-        ExpectedFailure.assertStillFails(
-                "repeated value",
-                () -> assertThat(client.run(NEXTVAL_QUERY)).as("repeated value").doesNotContain("33"));
+        assertThat(client.run(NEXTVAL_QUERY)).as("repeated value").doesNotContain("33");
     }
 }

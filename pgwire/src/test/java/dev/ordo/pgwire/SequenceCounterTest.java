@@ -168,4 +168,26 @@ class SequenceCounterTest extends ServerFixture {
         assertThat(client.query("ALTER SEQUENCE tickets MAXVALUE 10")).contains("E:22023");
         assertThat(client.queryRows(NEXT)).containsExactly("12");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        CYCLE        | SELECT 1                           | + 99        | 1
+        NO CYCLE     | SELECT last_value FROM tickets     | + 99        | 1
+        NO CYCLE     | SELECT * FROM pg_sequences         | + 99        | 1
+        NO CYCLE     | ALTER SEQUENCE tickets CACHE 2     | + 99        | 1
+        INCREMENT 10 | SELECT 1                           | + 99        | 10
+        INCREMENT 10 | SELECT 1                           | + 99, false | 0
+        """)
+    void everyKindOfRangeExcludesDrawsBeforeItsCommit(
+            String option, String firstStatement, String arguments, long expectedDistance) throws IOException {
+        client.queryRows("ALTER SEQUENCE tickets " + option);
+        client.queryRows("BEGIN; " + firstStatement);
+        long rangeEnd =
+                Long.parseLong(client.queryRows("SELECT setval('tickets', nextval('tickets') " + arguments + ")")
+                        .getFirst());
+        assertThat(otherClient.queryRows(NEXT)).containsExactly(Long.toString(rangeEnd + expectedDistance));
+
+        assertThat(Long.parseLong(client.queryRows("COMMIT; " + NEXT).getFirst()))
+                .isGreaterThan(rangeEnd + expectedDistance);
+    }
 }
