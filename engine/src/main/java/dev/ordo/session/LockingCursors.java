@@ -9,9 +9,11 @@ import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.ReplayableCursor;
 import dev.ordo.transaction.Transaction;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor with a locking clause skips the rows that its transaction changes before they are fetched. */
@@ -20,28 +22,36 @@ final class LockingCursors {
 
     static boolean hasLockingClause(PreparedSql statement) {
         return statement.getStatement() instanceof Query query
-                && query.body() instanceof Query.Select
-                && (!query.locking().isEmpty() || LockingSources.findLockingSource(query) != null)
+                && (query.locking().isEmpty() || query.body() instanceof Query.Select)
+                && (statement.readsLockingView() || new LockingSources(query).hasLockingClause())
                 && !BoundQueries.hasModification(query.with());
     }
 
-    /** Starts the query of cursor, with the versions of the locked rows as a hidden last column. */
+    /** Starts the query of cursor. Its own locking clause adds the versions of the locked rows as a hidden last column. */
     static void openCursor(Portal cursor, Transaction transaction, ReadMode mode) {
         PreparedSql query = requireNonNull(cursor.statement.sql());
         PreparedSql declaration =
                 transaction.prepare("DECLARE portal CURSOR FOR " + query.getText(), query.getParameterTypes(), mode);
         Query syntax = (Query) query.getStatement();
         // A skipped row must not count toward a limit, and a function runs only when its row is fetched.
-        boolean isLazy =
-                syntax.limit() != null || syntax.offset() != null || LockingSources.findLockingSource(syntax) != null;
+        boolean isLazy = syntax.limit() != null
+                || syntax.offset() != null
+                || query.readsLockingView()
+                || new LockingSources(syntax).hasInnerLock();
+        ReplayableCursor replayable = cursor.replayableCursor;
+        Supplier<@Nullable QueryResult> execution =
+                () -> isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
         QueryResult eager =
-                isLazy ? null : transaction.tryExecuteWithoutEffects(declaration, cursor.parameters, true, mode);
-        QueryResult result =
-                eager != null ? eager : transaction.declareVolatileCursor(declaration, cursor.parameters, true, mode);
+                replayable == null ? execution.get() : replayable.<@Nullable QueryResult>runWithoutReads(execution);
+        QueryResult result = eager != null
+                ? eager
+                : transaction.declareVolatileCursor(declaration, cursor.parameters, true, replayable, mode);
         cursor.setResult(result);
-        cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
-        // The plan of a lazy cursor compares the versions itself.
-        cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
+        if (!syntax.locking().isEmpty()) {
+            cursor.columns = result.getColumns().subList(0, result.getColumns().size() - 1);
+            // The plan of a lazy cursor compares the versions itself.
+            cursor.rowVersionCheck = eager != null ? transaction::hasRowVersions : _ -> true;
+        }
         cursor.isStreaming = true;
     }
 

@@ -9,6 +9,7 @@ import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.transaction.QueryResult;
+import dev.ordo.transaction.ReplayableCursor;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.activity.HeapEstimates;
 import java.util.List;
@@ -59,6 +60,10 @@ final class Portal {
     /** Set if each row of {@link #result} ends with the versions of the rows that it locks in this transaction. */
     @Nullable
     Predicate<Object> rowVersionCheck;
+
+    /** Set if {@link #result} is a locking cursor whose query has also run as a plain statement. */
+    @Nullable
+    ReplayableCursor replayableCursor;
 
     /** The size of the plan, if no prepared statement accounts for it. */
     long statementBytes;
@@ -135,10 +140,10 @@ final class Portal {
     Object @Nullable [] nextRow(SessionSettings settings) {
         StatementResult rows = requireNonNull(result);
         if (rowVersionCheck != null) {
-            return LockingCursors.nextUnchangedRow(rows, rowVersionCheck);
+            return compareWithPlainResult(LockingCursors.nextUnchangedRow(rows, rowVersionCheck));
         }
         if (declaredSettings == null) {
-            return rows.nextRow();
+            return compareWithPlainResult(rows.nextRow());
         }
         SessionSettings.Checkpoint currentSettings = settings.createCheckpoint();
         settings.restore(declaredSettings);
@@ -147,6 +152,13 @@ final class Portal {
         } finally {
             settings.restore(currentSettings);
         }
+    }
+
+    private @Nullable Object @Nullable [] compareWithPlainResult(@Nullable Object @Nullable [] row) {
+        if (replayableCursor != null) {
+            replayableCursor.compareRow(row);
+        }
+        return row;
     }
 
     /** The client discards the rows of a statement that fails, so the cursor must not continue after them. */

@@ -192,8 +192,10 @@ final class PortalRunner {
         }
         if (result != null) {
             result.close();
+            portal.replayableCursor = result.isBuffered() ? transaction.createReplayableCursor(result) : null;
         }
         LockingCursors.openCursor(portal, transaction, mode);
+        block.markResultsReceived(); // Replay cannot replace the rows of a cursor.
         if (!portal.allowsNewColumns) {
             sql.checkColumns(requireNonNull(portal.columns));
         }

@@ -19,7 +19,7 @@ final class HeapBudget {
     static final long MIN_LIMITED_BYTES = 1 << 20;
 
     /** The heap of an idle site. */
-private static final long BASE_HEAP_BYTES = 32 << 20;
+    private static final long BASE_HEAP_BYTES = 32 << 20;
 
     private static final long GROWTH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long ENTRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);

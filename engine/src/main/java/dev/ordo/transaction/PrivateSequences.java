@@ -113,7 +113,12 @@ final class PrivateSequences {
     void recordClaim(int oid) {
         byte[] counterKey = CatalogKeys.encodeCounterKey(oid);
         deferredCounterReads.computeIfAbsent(
-                ByteBuffer.wrap(counterKey), _ -> Optional.ofNullable(transaction.dropPointReads(counterKey)));
+                ByteBuffer.wrap(counterKey),
+                _ ->
+                        transaction
+                                .dropReads(0, read -> read.end() == null && Arrays.equals(read.key(), counterKey))
+                                .stream()
+                                .findFirst());
     }
 
     boolean tryDeferCounterRead(Read.Kind kind, byte[] key) {

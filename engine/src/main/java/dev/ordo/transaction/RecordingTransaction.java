@@ -548,12 +548,7 @@ final class RecordingTransaction extends BufferedTransaction {
         if (isLarge()) {
             disableReplay(LARGE_OBSTACLE);
         }
-        droppedIndexes.stream().forEach(index -> {
-            Read dropped = reads.set(index, DROPPED_READ);
-            rangeRowCount -= dropped.rowCount();
-            readByteCount -= dropped.getByteCount();
-        });
-        droppedReadCount += droppedIndexes.cardinality();
+        droppedIndexes.stream().forEach(this::dropRead);
         StepEnd step = steps.get(stepIndex);
         String obstacle = Objects.requireNonNullElse(step.replayObstacle(), "it scans too many rows");
         steps.set(stepIndex, new StepEnd(step.readEnd(), step.writeEnd(), null, obstacle, step.hasUnrecordedReads()));
@@ -561,16 +556,34 @@ final class RecordingTransaction extends BufferedTransaction {
         endStep(null, obstacle);
     }
 
-    /** Drops the point reads of key, and returns one of them or null. All other reads keep their indexes. */
-    @Nullable
-    Read dropPointReads(byte[] key) {
-        Read dropped = null;
-        for (int index = 0; index < reads.size(); index++) {
-            if (reads.get(index).end() == null && Arrays.equals(reads.get(index).key(), key)) {
-                dropped = reads.set(index, DROPPED_READ);
+    int getReadCount() {
+        return reads.size();
+    }
+
+    /** Drops and returns the reads from firstIndex on that satisfy condition. All other reads keep their indexes. */
+    List<Read> dropReads(int firstIndex, Predicate<Read> condition) {
+        List<Read> dropped = new ArrayList<>();
+        for (int index = firstIndex; index < reads.size(); index++) {
+            if (!CatalogKeys.isVersionKey(reads.get(index).key()) && condition.test(reads.get(index))) {
+                dropped.add(dropRead(index));
             }
         }
         return dropped;
+    }
+
+    private Read dropRead(int index) {
+        Read dropped = reads.set(index, DROPPED_READ);
+        rangeRowCount -= dropped.rowCount();
+        readByteCount -= dropped.getByteCount();
+        droppedReadCount++;
+        return dropped;
+    }
+
+    /** Certifies a result of {@link #dropReads} after all. */
+    void restoreRead(Read read) {
+        if (isRecording) {
+            addRead(read);
+        }
     }
 
     /** Certifies range, a watched one, as a new last step that obstacle keeps from replay. */

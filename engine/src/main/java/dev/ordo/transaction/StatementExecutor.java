@@ -122,13 +122,17 @@ final class StatementExecutor {
             PreparedSql query,
             @Nullable Object[] parameters,
             boolean allowsNewColumns,
+            @Nullable ReplayableCursor replayable,
             RecordingTransaction current,
             ReadMode mode) {
         VolatileCursor source = runGuarded(
                 current,
                 mode,
-                () -> new VolatileCursor(planStatement(query, allowsNewColumns, current), parameters, current));
-        current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
+                () -> new VolatileCursor(
+                        planStatement(query, allowsNewColumns, current), parameters, current, replayable));
+        if (replayable == null) {
+            current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
+        }
         current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
         return new QueryResult(
                 source.query,

@@ -316,8 +316,23 @@ public final class Transaction {
     /** Opens a query on the transaction's present state. Unlike {@link #execute}, it computes no row yet. */
     public QueryResult declareVolatileCursor(
             PreparedSql query, @Nullable Object[] parameters, boolean allowsNewColumns, ReadMode mode) {
+        return declareVolatileCursor(query, parameters, allowsNewColumns, null, mode);
+    }
+
+    /** Returns what lets plainResult, that of the last statement, replace a cursor on the same query in replay. */
+    public ReplayableCursor createReplayableCursor(QueryResult plainResult) {
+        return new ReplayableCursor(Objects.requireNonNull(recording), plainResult);
+    }
+
+    /** With replayable, the cursor does not prevent the replay of the transaction. */
+    public QueryResult declareVolatileCursor(
+            PreparedSql query,
+            @Nullable Object[] parameters,
+            boolean allowsNewColumns,
+            @Nullable ReplayableCursor replayable,
+            ReadMode mode) {
         QueryResult result = executor.declareVolatileCursor(
-                query, parameters, allowsNewColumns, admitStatement(!query.isReadOnly(), mode), mode);
+                query, parameters, allowsNewColumns, replayable, admitStatement(!query.isReadOnly(), mode), mode);
         if (!result.getStatement().isReadOnly()) {
             growthGate.recordUpdate("");
         }

@@ -17,10 +17,16 @@ final class VolatileCursor implements StatementResult {
 
     final PreparedSql query;
     private final RecordingTransaction owner;
+    private final @Nullable ReplayableCursor replayable;
     private final int declaredWriteCount;
     private final StatementResult source;
 
-    VolatileCursor(PlannedExecution query, @Nullable Object[] parameters, RecordingTransaction owner) {
+    VolatileCursor(
+            PlannedExecution query,
+            @Nullable Object[] parameters,
+            RecordingTransaction owner,
+            @Nullable ReplayableCursor replayable) {
+        this.replayable = replayable;
         this.query = query.getStatement();
         this.owner = owner;
         this.declaredWriteCount = owner.getWriteCount();
@@ -33,7 +39,9 @@ final class VolatileCursor implements StatementResult {
         int writeCount = owner.getWriteCount();
         owner.setVisibleWriteCount(Integer.MAX_VALUE);
         try {
-            return source.nextRow();
+            return replayable == null
+                    ? source.nextRow()
+                    : replayable.<@Nullable Object @Nullable []>runWithoutReads(source::nextRow);
         } finally {
             if (owner.getWriteCount() != writeCount) {
                 owner.endStep(null, REPLAY_OBSTACLE); // Savepoints count steps.
@@ -53,7 +61,14 @@ final class VolatileCursor implements StatementResult {
 
     @Override
     public void close() {
-        source.close();
+        if (replayable == null) {
+            source.close();
+        } else {
+            replayable.runWithoutReads(() -> {
+                source.close(); // A scan records its range as it closes.
+                return true;
+            });
+        }
     }
 
     private <T extends @Nullable Object> T readDeclaredState(Supplier<T> read) {

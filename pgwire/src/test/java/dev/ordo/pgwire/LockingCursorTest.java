@@ -127,4 +127,18 @@ class LockingCursorTest extends ServerFixture {
 
         assertThat(client.query("COMMIT")).contains("E:40001");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM locked_seats",
+                "SELECT id FROM (SELECT * FROM locked_seats) s LIMIT 3",
+                "SELECT id FROM (SELECT * FROM (SELECT id FROM seats FOR UPDATE) a) b",
+                "SELECT id FROM (SELECT id FROM seats ORDER BY id LIMIT 3) s FOR UPDATE",
+                "SELECT 1 UNION ALL SELECT id FROM (SELECT id FROM seats WHERE id > 1 FOR UPDATE) s"
+            })
+    void everyLockedQueryThatRunsOnceSkipsRows(String query) throws IOException {
+        client.queryRows("CREATE VIEW locked_seats AS SELECT id FROM seats FOR UPDATE");
+        fetchAroundDeletion(query);
+    }
 }

@@ -2,9 +2,9 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +20,39 @@ class SuspendedPortalReplayTest extends ServerFixture {
         otherClient.queryRows("UPDATE seats SET sold = sold + 1 WHERE id = 1");
 
         List<String> response = client.query("COMMIT");
-        ExpectedFailure.assertStillFails("E:40001", () -> assertThat(response).startsWith("C:COMMIT"));
+        assertThat(response).startsWith("C:COMMIT");
+    }
+
+    private void openPortal(String query) throws IOException {
+        client.queryRows("INSERT INTO seats VALUES (2, 0), (3, 0); CREATE TABLE bookings (id int)");
+        client.pipeline("BEGIN").parse("", query).bind("p", "").execute("p", 1).sync();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "LIMIT 2"})
+    void openPortalIsReplayed(String limit) throws IOException {
+        openPortal("SELECT id FROM seats ORDER BY id " + limit + " FOR UPDATE");
+        client.queryRows("UPDATE seats SET sold = sold + 1 WHERE id = 1");
+        assertThat(client.execute("p", 1).sync()).contains("D:2");
+        otherClient.queryRows("UPDATE seats SET sold = sold + 1");
+        assertThat(client.queryRows("COMMIT; SELECT sold FROM seats")).containsExactly("2", "1", "1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "LIMIT 2"})
+    void changeOfAFetchedRowConflicts(String limit) throws IOException {
+        openPortal("SELECT * FROM seats ORDER BY id " + limit + " FOR UPDATE");
+        client.queryRows("INSERT INTO bookings VALUES (1)");
+        otherClient.queryRows("UPDATE seats SET sold = 1 WHERE id = 1");
+        assertThat(client.query("COMMIT")).startsWith("E:40001");
+    }
+
+    @Test
+    void changeOfTheRowThatReplacesASkippedOneConflicts() throws IOException {
+        openPortal("SELECT * FROM seats ORDER BY id LIMIT 2 FOR UPDATE");
+        client.queryRows("DELETE FROM seats WHERE id = 2");
+        assertThat(client.execute("p", 0).sync()).contains("D:3|0");
+        otherClient.queryRows("UPDATE seats SET sold = 1 WHERE id = 3");
+        assertThat(client.query("COMMIT")).startsWith("E:40001");
     }
 }

@@ -36,6 +36,11 @@ public interface PreparedSql {
      */
     boolean isReadOnly();
 
+    /** Returns whether it reads a view that has a locking clause. */
+    default boolean readsLockingView() {
+        return false;
+    }
+
     /** Returns whether the result provably has at most one row. */
     default boolean isSingleRow() {
         return false;

@@ -1,24 +1,93 @@
 package dev.ordo.sql.ast;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the inner query whose locking clause makes a cursor skip rows. Any other may be evaluated again for each row. */
+/**
+ * Finds the queries in which a cursor skips changed rows: those that are locked and run once, as the only FROM item or an operand of a
+ * set operation in another such query. Any other may be evaluated again for each row.
+ */
 public final class LockingSources {
-    private LockingSources() {}
+    private final Query outermostQuery;
+    private final Set<Query> lockedQueries = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Query> inheritingQueries = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** Returns the subquery or WITH query that is the only FROM item of query, if it has a locking clause and no other use. */
-    public static @Nullable Query findLockingSource(Query query) {
-        if (!(query.body() instanceof Query.Select select) || select.from().size() != 1) {
-            return null;
+    /** For each relation that is scanned once, whether a locking clause applies to it. */
+    private final IdentityHashMap<FromItem.Relation, Boolean> isLockedByRelation = new IdentityHashMap<>();
+
+    public LockingSources(Query query) {
+        outermostQuery = query;
+        addQuery(query, false);
+    }
+
+    public boolean hasLockingClause() {
+        return !lockedQueries.isEmpty();
+    }
+
+    public boolean hasInnerLock() {
+        return lockedQueries.size() > (lockedQueries.contains(outermostQuery) ? 1 : 0);
+    }
+
+    /** Returns whether query skips the changed rows of its FROM item called name. */
+    public boolean skipsChangedRows(Query query, String name) {
+        return lockedQueries.contains(query) && locksItem(query, name);
+    }
+
+    /** Must get the query of each view, which relation names, before it is bound. */
+    public void addView(FromItem.Relation relation, Query query) {
+        Boolean isLocked = isLockedByRelation.get(relation);
+        if (isLocked != null) {
+            addQuery(query, isLocked);
         }
-        Query source = switch (select.from().getFirst()) {
-            case FromItem.Subquery subquery -> subquery.query();
-            case FromItem.Relation relation
-            when relation.name().schema() == null ->
-                findSingleUseTable(query, relation.name().name());
-            default -> null;
-        };
-        return source != null && !source.locking().isEmpty() ? source : null;
+    }
+
+    private boolean locksItem(Query query, String name) {
+        return inheritingQueries.contains(query)
+                || query.locking().stream()
+                        .anyMatch(clause ->
+                                clause.tables().isEmpty() || clause.tables().contains(name));
+    }
+
+    private void addQuery(Query query, boolean inheritsLock) {
+        if (inheritsLock) {
+            inheritingQueries.add(query);
+        }
+        // A skipped row must not count toward an inner limit either.
+        if (!query.locking().isEmpty() || (inheritsLock && (query.limit() != null || query.offset() != null))) {
+            lockedQueries.add(query);
+        }
+        if (query.body() instanceof Query.SetOperation operation) {
+            addQuery(operation.left(), false);
+            addQuery(operation.right(), false);
+        } else if (query.body() instanceof Query.Select select && select.from().size() == 1) {
+            addOnlyItem(query, select.from().getFirst());
+        }
+    }
+
+    private void addOnlyItem(Query query, FromItem item) {
+        if (item instanceof FromItem.Subquery subquery) {
+            addQuery(
+                    subquery.query(),
+                    locksItem(
+                            query,
+                            subquery.alias() == null ? "" : subquery.alias().name()));
+        } else if (item instanceof FromItem.Relation relation) {
+            String name = relation.name().name();
+            Query table = relation.name().schema() == null ? findSingleUseTable(query, name) : null;
+            if (table != null) {
+                addQuery(table, false);
+            } else {
+                isLockedByRelation.put(
+                        relation,
+                        locksItem(
+                                query,
+                                relation.alias() == null
+                                        ? name
+                                        : relation.alias().name()));
+            }
+        }
     }
 
     private static @Nullable Query findSingleUseTable(Query query, String name) {
@@ -26,9 +95,7 @@ public final class LockingSources {
             return null;
         }
         for (var table : query.with().expressions()) {
-            if (table.name().equals(name)
-                    && table.statement() instanceof Query source
-                    && !source.locking().isEmpty()) {
+            if (table.name().equals(name) && table.statement() instanceof Query source) {
                 long useCount = SyntaxTrees.findAll(query, FromItem.Relation.class).stream()
                         .filter(relation -> relation.name().name().equals(name))
                         .count();

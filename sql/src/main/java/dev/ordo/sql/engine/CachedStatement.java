@@ -45,6 +45,7 @@ final class CachedStatement implements PreparedSql {
     private final @Nullable List<ResultColumn> columns;
     private final boolean isReadOnly;
     private final boolean isSingleRow;
+    private final boolean readsLockingView;
     private final int planningStepCount;
     private final long planBytes;
 
@@ -80,6 +81,7 @@ final class CachedStatement implements PreparedSql {
         this.columns = plan.getColumns();
         this.isReadOnly = plan.isReadOnly();
         this.isSingleRow = plan.isSingleRow();
+        this.readsLockingView = plan.readsLockingView();
         this.planningStepCount = plan.getPlanningStepCount();
         this.planBytes = plan.estimateHeapBytes();
         this.maxPlanBytes = maxPlanBytes;
@@ -119,6 +121,11 @@ final class CachedStatement implements PreparedSql {
     @Override
     public boolean isSingleRow() {
         return isSingleRow;
+    }
+
+    @Override
+    public boolean readsLockingView() {
+        return readsLockingView;
     }
 
     @Override

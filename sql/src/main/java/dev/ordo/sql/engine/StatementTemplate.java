@@ -121,6 +121,11 @@ record StatementTemplate(String text, List<String> literals, List<SqlType> types
             }
 
             @Override
+            public boolean readsLockingView() {
+                return templatePlan.readsLockingView();
+            }
+
+            @Override
             public long estimateHeapBytes() {
                 return templatePlan.estimateHeapBytes();
             }

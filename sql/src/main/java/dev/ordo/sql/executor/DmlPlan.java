@@ -28,6 +28,7 @@ public record DmlPlan(
         Effect effect,
         boolean isModifying,
         boolean isSingleRow,
+        boolean readsLockingView,
         int slotCount,
         int depth,
         List<Subquery> subqueries,
@@ -55,6 +56,11 @@ public record DmlPlan(
     @Override
     public boolean isSingleRow() {
         return isSingleRow;
+    }
+
+    @Override
+    public boolean readsLockingView() {
+        return readsLockingView;
     }
 
     @Override

@@ -16,6 +16,11 @@ public interface StatementPlan {
     /** Returns whether the statement cannot write. */
     boolean isReadOnly();
 
+    /** Returns whether it reads a view that has a locking clause. */
+    default boolean readsLockingView() {
+        return false;
+    }
+
     /** Returns whether the result provably has at most one row. */
     default boolean isSingleRow() {
         return false;

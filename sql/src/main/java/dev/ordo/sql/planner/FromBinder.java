@@ -4,7 +4,9 @@ import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.FromItem.JoinType;
+import dev.ordo.sql.ast.LockingSources;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Relation;
@@ -130,7 +132,7 @@ final class FromBinder {
         String schemaName = binder.catalog.getSchema(relation.schemaOid()).name();
         return switch (relation) {
             case Table table -> bindTable(table, item.alias());
-            case View view -> bindLockable(expandView(view), name.name(), schemaName, item.alias());
+            case View view -> bindLockable(expandView(item, view), name.name(), schemaName, item.alias());
             case SystemRelation system -> {
                 Environment environment = binder.environment;
                 yield bindDerived(
@@ -174,18 +176,25 @@ final class FromBinder {
                 rows, new RangeVariable(rows.alias, schemaName, renameColumns(rows.columns, alias), rows, false));
     }
 
-    private BoundQuery expandView(View view) {
+    private BoundQuery expandView(FromItem.Relation item, View view) {
         binder.recordViewExpansion(view);
         BoundQuery query = binder.bindDefinition(
-                view,
-                view.searchPath(),
-                () -> binder.queries.bindQuery(Parser.parseQuery(view.queryText()), Scope.EMPTY));
+                view, view.searchPath(), () -> binder.queries.bindQuery(parseView(item, view), Scope.EMPTY));
         List<NamedValue> columns = new ArrayList<>();
         for (Column column : view.columns()) {
             columns.add(new NamedValue(
                     column.name(), query.columns().get(columns.size()).value(), view.oid(), column.id()));
         }
         return new BoundQuery(query.source(), columns);
+    }
+
+    private Query parseView(FromItem.Relation item, View view) {
+        Query query = Parser.parseQuery(view.queryText());
+        binder.readsLockingView |= new LockingSources(query).hasLockingClause();
+        if (binder.lockableRows != null) {
+            binder.lockableRows.sources.addView(item, query);
+        }
+        return query;
     }
 
     private BoundQuery scanVirtual(

@@ -5,7 +5,6 @@ import dev.ordo.sql.ast.Query;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The tables whose rows a locking clause reaches through views and subqueries. It does not reach those of WITH queries. */
 final class LockableRows {
@@ -15,11 +14,10 @@ final class LockableRows {
     /** The key slots of all tables, which sorts must keep. */
     final BitSet keySlots = new BitSet();
 
-    /** The only inner query whose changed rows are skipped, or null. */
-    final @Nullable Query lockingSource;
+    final LockingSources sources;
 
     LockableRows(Query query) {
-        this.lockingSource = LockingSources.findLockingSource(query);
+        this.sources = new LockingSources(query);
     }
 
     /** Notes that result has the rows of variables, as far as it keeps their keys. */

@@ -89,7 +89,8 @@ final class SelectBinder {
                         .toList();
         checkDistinctOrder(sortTargets, distinctTargets);
         boolean isGrouped = !select.groupBy().isEmpty() || select.having() != null || !block.aggregates.isEmpty();
-        BitSet claimedKeySlots = bindLocking(isGrouped || !distinctTargets.isEmpty() || !block.windows.isEmpty());
+        boolean isRowMerging = isGrouped || !distinctTargets.isEmpty() || !block.windows.isEmpty();
+        BitSet claimedKeySlots = bindLocking(isRowMerging);
         if (isGrouped) {
             group(new ArrayList<>(having));
         }
@@ -119,7 +120,7 @@ final class SelectBinder {
         List<Scalar> distinctKeys = distinctTargets.stream()
                 .map(index -> targets.get(index).value())
                 .toList();
-        return new ResultClauses(binder, query, from.createScope(outerScope), fetchCondition)
+        return new ResultClauses(binder, query, from.createScope(outerScope), isRowMerging ? null : fetchCondition)
                 .apply(
                         new BoundQuery(source, targets.subList(0, columnCount)),
                         order,
@@ -133,14 +134,12 @@ final class SelectBinder {
     private @Nullable Scalar addRowVersions() {
         LockableRows lockableRows = binder.lockableRows;
         boolean isOutermost = query == binder.lockingCursorQuery;
-        if (lockableRows == null || (!isOutermost && query != lockableRows.lockingSource)) {
+        if (lockableRows == null) {
             return null;
         }
         List<Scalar> keys = new ArrayList<>();
         for (Scope.RangeVariable variable : from.variables()) {
-            if (query.locking().stream()
-                    .anyMatch(clause ->
-                            clause.tables().isEmpty() || clause.tables().contains(variable.name()))) {
+            if (lockableRows.sources.skipsChangedRows(query, variable.name())) {
                 for (Source.TableRows rows : lockableRows.listTables(variable)) {
                     keys.add(binder.readColumn(
                             new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
@@ -148,7 +147,7 @@ final class SelectBinder {
             }
         }
         RowVersions versions = new RowVersions(keys);
-        if (isOutermost) {
+        if (isOutermost && !query.locking().isEmpty()) {
             targets.add(new NamedValue("", versions)); // No ORDER BY can name it.
         }
         return keys.isEmpty() ? null : new RowsUnchanged(versions);

@@ -191,6 +191,7 @@ public final class StatementPlanner {
                 effect,
                 binder.isModifying,
                 plan.isSingleRow(),
+                binder.readsLockingView,
                 binder.getSlotCount(),
                 binder.getPlanDepth(),
                 List.copyOf(binder.subqueries),

@@ -1,0 +1,54 @@
+package dev.ordo.transaction;
+
+import dev.ordo.statemachine.Read;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a transaction replayable beside a locking cursor, whose plan is not. The same query has run as a plain statement just before, and
+ * that step replaces the cursor's reads for as long as the cursor returns the same rows.
+ */
+public final class ReplayableCursor {
+    private final RecordingTransaction transaction;
+    private final QueryResult plainResult;
+    private final List<Read> droppedReads = new ArrayList<>();
+    private boolean hasDiverged;
+
+    ReplayableCursor(RecordingTransaction transaction, QueryResult plainResult) {
+        this.transaction = transaction;
+        this.plainResult = plainResult;
+    }
+
+    /** Runs work of the cursor, and takes its reads out of the read set unless the cursor has diverged. */
+    public <T extends @Nullable Object> T runWithoutReads(Supplier<T> work) {
+        int firstReadIndex = transaction.getReadCount();
+        T result;
+        try {
+            result = work.get();
+        } catch (RuntimeException e) {
+            restoreReads();
+            throw e;
+        }
+        if (!hasDiverged && transaction.isReplayable()) {
+            droppedReads.addAll(transaction.dropReads(firstReadIndex, read -> read.kind() != Read.Kind.CLAIM));
+        }
+        return result;
+    }
+
+    /** Must get each row that the client receives, and null at the end. */
+    public void compareRow(@Nullable Object @Nullable [] row) {
+        if (!hasDiverged && !Arrays.deepEquals(row, plainResult.nextRow())) {
+            restoreReads();
+        }
+    }
+
+    private void restoreReads() {
+        hasDiverged = true;
+        transaction.disableReplay("a cursor with a locking clause has skipped a row, or has no repeatable result");
+        droppedReads.forEach(transaction::restoreRead);
+        droppedReads.clear();
+    }
+}
