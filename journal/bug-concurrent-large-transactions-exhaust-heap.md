@@ -1,19 +1,23 @@
-# Concurrent large transactions exhaust a small heap
+# Concurrent large transactions exhausted a small heap
 
-Status: open
+Status: fixed
 
 Found by: a stress test of [the fix of their stalls](bug-concurrent-large-transactions-stall-sales.md). 784a217 has it too.
 
-Symptom: three clients keep inserting 50 to 115 MB at a time at a site with a budget of 1 GB, which exits with OutOfMemoryError within a
-minute.
+Symptom: three clients kept inserting 50 to 115 MB at a time at a site with a budget of 1 GB, which exited with OutOfMemoryError within a
+minute. So did a site with two idle transactions of 100 MB when another site committed 130 MB.
 
-Cause: not fully known. The bounds on open transactions, staged chunks, unwritten rows and pinned generations add up to more than the heap.
+Cause: open transactions, staged chunks, the entry being applied, unwritten rows and pinned generations had separate bounds, which added
+up to more than the heap. A written generation also stayed until the next publication, and the newest pinned ones had no bound.
 
-Fix: none yet. They need one shared budget. Run fewer large transactions at once, or raise the budget.
+Fix: `HeapBudget` bounds their sum. A large transaction waits before it grows beyond it. Before a chunk or its commit, the apply thread
+drops the staged chunks, waits for the store, and at last fails the large open transactions. Large pinned generations move to files at
+once, sent chunks leave their reservation, and an origin puts no two large commits into one entry.
 
-Failed attempt, kept because it lowers the peak: each row is freed as it is encoded, and a large transaction waits for the store before it
-grows while over a quarter of the budget is in use. The site still crashed in 2 of 2 runs.
+Failed attempts: a wait for the store's write pressure alone crashed in 2 of 2 runs. Limits of 75% and of 59% of a heap of 410 MB crashed
+too: caches and buffers take 110 MB of it.
 
-Cost: a large transaction can wait for the store for up to 20 s in all, and notices a cancellation only afterwards.
+Cost: on a small heap, a transaction of over 1 MiB can wait for up to 20 s at a time, and then gets 53200. An idle one can lose its
+connection. While the apply thread waits for the store, the site's lease can lapse.
 
-Test: none shows the crash. `UnwrittenRowsTest` covers the wait.
+Test: `HeapBudgetTest`, `TransactionEvictionTest`, `UnwrittenRowsTest`, `RocksStoreTest.spillsOneLargeEntryThatASnapshotPins`.

@@ -1,15 +1,18 @@
-# A locking query with more rows than its fetch size is not replayed
+# A locking query with more rows than its fetch size was not replayed
 
-Status: open
+Status: fixed
 
 Found by the independent attack on the SQL fixes.
 
-Symptom: `fetchval` of such a query gets 40001 on a hot row or an escrow column. 0.2.0 commits.
+Symptom: `fetchval` of such a query got 40001 on a hot row or an escrow column. 0.2.0 commits.
 
 Cause: to skip the rows that its transaction changes, it runs as [a cursor](bug-locking-cursor-limit-counts-changed-rows.md).
 
-Fix: none. It would have to become a cursor only when it is resumed. `LIMIT 1` avoids it.
+Fix: the query has also run as a plain statement. `ReplayableCursor` leaves the cursor's reads out while it returns the same rows, so
+that only this statement is certified or replayed. At the first different row, all reads are certified.
 
-Cost: none.
+Failed attempts: none.
 
-Test: `SuspendedPortalReplayTest`, which is expected to fail.
+Cost: a transaction whose cursor has skipped a row is not replayed. 0.2.0 returned that row.
+
+Test: `SuspendedPortalReplayTest`.

@@ -104,14 +104,19 @@ final class ChunkTable {
         return byteCount;
     }
 
-    /** Returns the heap of the largest group that still grows, or that of the staged chunks if it is more. */
-    long estimatePendingBytes(long nowMillis) {
+    /** Returns the heap of the largest group, or that of the staged chunks if it is more. */
+    long estimatePendingBytes() {
         return groupSizes.isEmpty()
                 ? 0
                 : groupSizes.values().stream()
-                        .filter(size -> nowMillis - size.lastChunkMillis() < GROUP_IDLE_MILLIS)
                         .mapToLong(GroupSize::estimateHeapBytes)
                         .reduce(countStagedBytes(), Math::max);
+    }
+
+    /** Keeps no heap for the groups that have stopped growing. Their chunks stay stored. */
+    void releaseIdleGroups(long nowMillis) {
+        groupSizes.values().removeIf(size -> nowMillis - size.lastChunkMillis() >= GROUP_IDLE_MILLIS);
+        stagedGroups.keySet().retainAll(groupSizes.keySet());
     }
 
     /** Must get the writes of each commit that is not staged. */

@@ -235,7 +235,7 @@ public final class StateMachine {
         writer.put(SystemKeys.CLUSTER_RECORD, record.encode());
         writer.publish();
         dictionary.publish();
-        pendingCommitBytes = chunks.estimatePendingBytes(record.getOrderedTimeMillis());
+        pendingCommitBytes = chunks.estimatePendingBytes();
         isReplayEnabled = record.isReplayEnabled;
         clusterVersion = record.getClusterVersion();
         requestGeneration = record.requestGeneration;
@@ -345,6 +345,7 @@ public final class StateMachine {
         }
         RequestTable.expire(writer, record);
         changes.expireSlots();
+        chunks.releaseIdleGroups(record.getOrderedTimeMillis());
         watches.expireWatches(record.getOrderedTimeMillis());
         if (lease.isStarting()) {
             AttachmentTable.detachAll(writer, originSiteId);

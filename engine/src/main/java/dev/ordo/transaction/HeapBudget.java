@@ -18,8 +18,8 @@ final class HeapBudget {
     /** A smaller transaction or statement neither waits nor fails here. */
     static final long MIN_LIMITED_BYTES = 1 << 20;
 
-    /** The heap of an idle site. */
-    private static final long BASE_HEAP_BYTES = 32 << 20;
+    /** What the caches and buffers take of a large heap. */
+    private static final long FIXED_HEAP_BYTES = 256 << 20;
 
     private static final long GROWTH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long ENTRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -94,7 +94,9 @@ final class HeapBudget {
     boolean isOvercommitted() {
         long neededBytes = awaitedBytes;
         long reservedBytes = site.memory.getReservedBytes();
-        return neededBytes > 0 && !isNegligible(reservedBytes) && neededBytes + reservedBytes > getLimitBytes();
+        return neededBytes > 0
+                && !isNegligible(reservedBytes)
+                && !isNegligible(neededBytes + reservedBytes - getLimitBytes());
     }
 
     /** Records that the end of the session of transaction would free byteCount. */
@@ -128,7 +130,7 @@ final class HeapBudget {
 
     /** The rest is for the sessions, the caches, the broadcast and the garbage collector. */
     private long getLimitBytes() {
-        return Math.max(heapBytes / 2, heapBytes / 3 * 2 - BASE_HEAP_BYTES);
+        return Math.max(heapBytes / 2, heapBytes / 4 * 3 - FIXED_HEAP_BYTES);
     }
 
     private boolean isNegligible(long byteCount) {

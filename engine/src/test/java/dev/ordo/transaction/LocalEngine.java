@@ -98,6 +98,11 @@ public final class LocalEngine implements AutoCloseable {
         memory.release(byteCount);
     }
 
+    /** Makes the site's shared heap budget assume heapBytes. */
+    public void setHeapBytes(long heapBytes) {
+        engine.openConnection(SystemClient.INSTANCE).site.heapBudget.heapBytes = heapBytes;
+    }
+
     /** Makes the site lose its majority, and so its lease. */
     public void cutOff() {
         isCutOff = true;
@@ -159,6 +164,7 @@ public final class LocalEngine implements AutoCloseable {
                     .filter(Message.Barrier.class::isInstance)
                     .count());
             engine.prefetch(decoded);
+engine.awaitAdmission(decoded);
             engine.applyEntry(decoded);
             engine.publish(0);
         }

@@ -340,4 +340,22 @@ class RocksStoreTest {
         VersionedValue row = reader.get(key, ReadMode.BLOCKING);
         return row == null ? 0 : Longs.fromByteArray(row.value());
     }
+
+    @Test
+    void spillsOneLargeEntryThatASnapshotPins() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            writeEntry(store, 1, new byte[2 << 20]);
+            try (Snapshot snapshot = store.acquireSnapshot()) {
+                assertThat(store.getReclaimableBytes()).isGreaterThan(2 << 20);
+                store.advanceDurableLogSeqno(1);
+                await().atMost(Duration.ofSeconds(60)).pollInSameThread().until(() -> {
+                    store.getWriter().publish();
+                    return store.getReclaimableBytes() == 0;
+                });
+                assertThat(store.getOverlayBytes()).isZero();
+                assertThat(snapshot.get(Longs.toByteArray(1), ReadMode.BLOCKING))
+                        .isNotNull();
+            }
+        }
+    }
 }

@@ -1,0 +1,28 @@
+package dev.ordo.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An idle transaction beside a large commit. */
+class TransactionEvictionTest extends ServerFixture {
+    private static final String INSERT = "INSERT INTO notes SELECT repeat('x', 10000) FROM generate_series(1, 400)";
+
+    @ParameterizedTest
+    @CsvSource({"10, 0", "20, 1"})
+    void endsItsSessionOnlyIfTheHeapCannotHoldBoth(long heapMebibytes, String expectedSessionCount) throws IOException {
+        client.queryRows("CREATE TABLE notes (body text)");
+        server.engine.setHeapBytes(heapMebibytes << 20);
+        otherClient.queryRows("BEGIN; " + INSERT);
+        client.queryRows(INSERT);
+
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() -> assertThat(client.queryRows(
+                                "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'"))
+                        .containsExactly(expectedSessionCount));
+    }
+}
