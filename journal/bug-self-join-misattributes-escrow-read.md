@@ -8,7 +8,7 @@ Symptom: A query returned `a.sold` beside `b.id`, and both rows had equal counte
 
 Cause: `ReturnedRows` trusted a match of all the table's columns in a result row, although they stemmed from two rows.
 
-Fix: In a query that joins a table with itself, only the value identifies the row. If it does not, the row is certified.
+Fix: Only [the columns of the same FROM item](bug-repeated-join-misattributes-escrow-read.md) identify the row. If they do not, the row is certified.
 
 Failed attempts: none.
 

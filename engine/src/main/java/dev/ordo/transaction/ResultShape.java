@@ -6,25 +6,10 @@ import dev.ordo.sql.ast.FromItem;
 import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.ast.SyntaxTrees;
-import dev.ordo.sql.catalog.Table;
 import java.util.List;
-import java.util.Set;
 
-/** Tells from the syntax of statement how its result rows may relate to the rows of a table. In doubt, each answer is true. */
+/** Tells from the syntax of statement how its result rows may relate to the rows of a table. */
 record ResultShape(Statement statement) {
-    /** Returns whether the columns of table in one result row may stem from several of its rows. */
-    boolean mayCombineRows(Table table) {
-        List<String> names = SyntaxTrees.findAll(statement, FromItem.Relation.class).stream()
-                .map(relation -> relation.name().name())
-                .toList();
-        long targetCount = SyntaxTrees.findAll(statement, DmlStatement.class).stream()
-                .filter(dml -> !(dml instanceof Query))
-                .count();
-        return containsJoin()
-                && (Set.copyOf(names).size() < names.size()
-                        || targetCount + (names.contains(table.name()) ? 1 : 0) > 1);
-    }
-
     /** Returns whether one row of a table may appear in several result rows, as through a set-returning function. */
     boolean mayRepeatRows() {
         return containsJoin()

@@ -134,7 +134,7 @@ final class ReturnedRows {
                 .forEach((key, value) -> keys.add(isOfTable ? key : IndexLayout.decodeRowKey(prefix, key, value)));
     }
 
-    /** Counts the equal projections, to the table's columns in the result, of the returned rows and of the rows that were read. */
+    /** Counts the equal projections, to the result's columns from one scan of the table, of the returned rows and of the rows that were read. */
     private final class Comparison {
         private final TableLayout layout = new TableLayout(table);
         private final List<ResultColumn> columns = captured.statement().getColumns();
@@ -149,12 +149,11 @@ final class ReturnedRows {
         private final Multiset<ByteBuffer> readProjections = HashMultiset.create();
 
         Comparison(List<@Nullable Object[]> rows, Set<byte[]> rowKeys, ResultShape shape) {
-            boolean isValueOnly = shape.mayCombineRows(table);
             mayRepeatRows = shape.mayRepeatRows();
             resultIndexes = IntStream.range(0, columns.size())
-                    .filter(index -> isValueOnly
-                            ? index == resultIndex
-                            : columns.get(index).tableOid() == table.oid())
+                    .filter(index -> columns.get(index).tableOid() == table.oid()
+                            && columns.get(index).scanId()
+                                    == columns.get(resultIndex).scanId())
                     .filter(index -> columns.get(index).type().oid()
                             == table.getColumn(columns.get(index).columnId())
                                     .type()

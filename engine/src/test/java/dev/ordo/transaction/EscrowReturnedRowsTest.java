@@ -118,6 +118,7 @@ class EscrowReturnedRowsTest {
                 "UPDATE events b SET sold = b.sold + 1 FROM events a WHERE a.id = 3 AND b.id = 2 RETURNING a.sold",
                 "DELETE FROM events a USING events b WHERE a.id = 3 AND b.id = 2 RETURNING a.sold, b.id",
                 "SELECT sold FROM events, (VALUES (1), (2)) copies WHERE name = 'play'",
+                "WITH q AS MATERIALIZED (TABLE events) SELECT a.sold, b.id FROM q a, q b WHERE a.id = 3 AND b.id = 2",
                 "SELECT sold, generate_series(1, 2) FROM events WHERE name = 'play'"
             })
     void equalValueOfAnotherRowIdentifiesNoRow(String statement) {
@@ -130,7 +131,9 @@ class EscrowReturnedRowsTest {
             strings = {
                 "UPDATE events SET sold = sold + 1 WHERE id IN (SELECT id FROM events WHERE id > 1) RETURNING sold",
                 "UPDATE events SET sold = sold + 1 FROM (VALUES (2), (3)) chosen (id) WHERE events.id = chosen.id RETURNING events.id, sold",
-                "SELECT id, sold FROM events, (VALUES (1), (2)) copies"
+                "SELECT id, sold FROM events, (VALUES (1), (2)) copies",
+                "SELECT a.*, b.name FROM events a LEFT JOIN events b ON b.id = a.id + 1 WHERE a.id = 2",
+                "SELECT * FROM (SELECT b.id AS other_id, a.id, a.sold FROM events a, events b WHERE a.id = 2 AND b.id = 3 LIMIT 1) s"
             })
     void identifiesRowsWithEqualValuesByTheirKeysOrTheirCount(String statement) {
         resetBesideSale(statement);

@@ -164,7 +164,7 @@ public final class LocalEngine implements AutoCloseable {
                     .filter(Message.Barrier.class::isInstance)
                     .count());
             engine.prefetch(decoded);
-engine.awaitAdmission(decoded);
+            engine.awaitAdmission(decoded);
             engine.applyEntry(decoded);
             engine.publish(0);
         }

@@ -3,8 +3,16 @@ package dev.ordo.sql;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
 
-/** A column of a result. tableOid and columnId identify the table column that it copies, or are 0. */
-public record ResultColumn(String name, SqlType type, int tableOid, int columnId) {
+/**
+ * A column of a result. tableOid and columnId identify the table column that it copies, or are 0.
+ *
+ * @param scanId equal for two columns of one table only if they stem from the same row
+ */
+public record ResultColumn(String name, SqlType type, int tableOid, int columnId, int scanId) {
+    public ResultColumn(String name, SqlType type, int tableOid, int columnId) {
+        this(name, type, tableOid, columnId, 0);
+    }
+
     public ResultColumn(String name, SqlType type) {
         this(name, type, 0, 0);
     }

@@ -13,8 +13,10 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +102,14 @@ final class CommonTableBinder {
             // The columns keep their origins, by which a read of an escrow column is recognized.
             return item -> {
                 BoundQuery reference = shared.createReference(item);
-                return new BoundQuery(
-                        reference.source(),
-                        query.withValues(reference.getValues()).columns());
+                // Each reference is another scan, for which one of its slots stands.
+                Map<Integer, Integer> scanIds = new HashMap<>();
+                List<NamedValue> columns = new ArrayList<>();
+                for (NamedValue column : query.withValues(reference.getValues()).columns()) {
+                    int slotIndex = Source.collectSlots(List.of(column.value())).nextSetBit(0);
+                    columns.add(column.withScanId(scanIds.computeIfAbsent(column.scanId(), _ -> slotIndex)));
+                }
+                return new BoundQuery(reference.source(), columns);
             };
         }
         return new CommonTable() {

@@ -11,8 +11,13 @@ import java.util.List;
  * A column of a relation or of a result. tableOid and columnId identify the catalog's column that it is, or are 0.
  *
  * @param isComputed whether it has only that column's definition, and a value from a function
+ * @param scanId see {@link ResultColumn}
  */
-record NamedValue(String name, Scalar value, int tableOid, int columnId, boolean isComputed) {
+record NamedValue(String name, Scalar value, int tableOid, int columnId, boolean isComputed, int scanId) {
+    NamedValue(String name, Scalar value, int tableOid, int columnId, boolean isComputed) {
+        this(name, value, tableOid, columnId, isComputed, 0);
+    }
+
     NamedValue(String name, Scalar value, int tableOid, int columnId) {
         this(name, value, tableOid, columnId, false);
     }
@@ -22,17 +27,21 @@ record NamedValue(String name, Scalar value, int tableOid, int columnId, boolean
     }
 
     NamedValue withName(String newName) {
-        return new NamedValue(newName, value, tableOid, columnId, isComputed);
+        return new NamedValue(newName, value, tableOid, columnId, isComputed, scanId);
     }
 
     NamedValue withValue(Scalar newValue) {
-        return new NamedValue(name, newValue, tableOid, columnId, isComputed);
+        return new NamedValue(name, newValue, tableOid, columnId, isComputed, scanId);
+    }
+
+    NamedValue withScanId(int newScanId) {
+        return new NamedValue(name, value, tableOid, columnId, isComputed, newScanId);
     }
 
     ResultColumn toResultColumn() {
         return isComputed
                 ? new ResultColumn(name, value.getType())
-                : new ResultColumn(name, value.getType(), tableOid, columnId);
+                : new ResultColumn(name, value.getType(), tableOid, columnId, scanId);
     }
 
     static List<Scalar> getValues(List<NamedValue> columns) {
@@ -44,7 +53,7 @@ record NamedValue(String name, Scalar value, int tableOid, int columnId, boolean
         List<NamedValue> columns = new ArrayList<>();
         for (Column column : relation.columns()) {
             Scalar slot = new Scalar.Slot(column.type(), firstSlot + columns.size(), alias + "." + column.name());
-            columns.add(new NamedValue(column.name(), slot, relation.oid(), column.id()));
+            columns.add(new NamedValue(column.name(), slot, relation.oid(), column.id(), false, firstSlot));
         }
         return columns;
     }
