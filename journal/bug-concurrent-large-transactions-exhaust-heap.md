@@ -18,6 +18,7 @@ Failed attempts: a wait for the store's write pressure alone crashed in 2 of 2 r
 too: caches and buffers take 110 MB of it.
 
 Cost: on a small heap, a transaction of over 1 MiB can wait for up to 20 s at a time, and then gets 53200. An idle one can lose its
-connection. While the apply thread waits for the store, the site's lease can lapse.
+connection. While the apply thread waits for the store, the site's lease can lapse. One transaction of a million small rows could
+alone exhaust that heap, so it now admits about 830,000. The limit is unchanged from a budget of 2 GB.
 
 Test: `HeapBudgetTest`, `TransactionEvictionTest`, `UnwrittenRowsTest`, `RocksStoreTest.spillsOneLargeEntryThatASnapshotPins`.

@@ -57,6 +57,7 @@ final class WriteBuffer {
     void truncate(int writeCount) {
         if (writeCount == 0) {
             log.clear();
+            log.trimToSize();
             latestByKey.clear();
             rangeDeletions.clear();
             byteCount = 0;

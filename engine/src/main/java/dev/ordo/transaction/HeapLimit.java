@@ -30,6 +30,11 @@ final class HeapLimit {
     /** The commits that a site has in flight can share one entry, which is applied in one step. */
     private static final int IN_FLIGHT_HEAP_DIVISOR = 2;
 
+    /** What a key takes besides {@link HeapSizeTable#KEY_OVERHEAD_BYTES} while it is in both the overlay and a memtable. */
+    private static final long PEAK_KEY_OVERHEAD_BYTES = 150;
+
+    private static final long MIN_SPARE_BYTES = 80 << 20;
+
     private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
 
     private final SiteServices site;
@@ -136,6 +141,9 @@ final class HeapLimit {
                 + transaction.getWriteByteCount()
                 + transaction.getWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
         SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
+        if (refusal == null) {
+            refusal = findKeyCountRefusal(byteCount, transaction.getWriteCount(), heap);
+        }
         if (refusal != null) {
             return refusal;
         }
@@ -151,6 +159,19 @@ final class HeapLimit {
                         "out of memory: the commits in flight exceed limitBytes=%d, half of the heap of site %d"
                                 .formatted(limitBytes, heap.siteId()))
                 .withHint("Retry the transaction, and run fewer large ones at once.");
+    }
+
+    /** Returns 54000 if the keyCount keys of a write set of byteCount would leave too little of a small heap. Otherwise null. */
+    private static @Nullable SqlException findKeyCountRefusal(long byteCount, int keyCount, HeapSizeTable.Heap heap) {
+        long peakBytes = byteCount + keyCount * PEAK_KEY_OVERHEAD_BYTES;
+        long maxPeakBytes = Math.max(heap.byteCount() / 2, heap.byteCount() / 4 * 3 - MIN_SPARE_BYTES);
+        return peakBytes <= maxPeakBytes
+                ? null
+                : new SqlException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "transaction aborted: keyCount=%d needs peakBytes=%d, but the heap of site %d allows maxPeakBytes=%d"
+                                        .formatted(keyCount, peakBytes, heap.siteId(), maxPeakBytes))
+                        .withHint("Split the transaction, or raise memory.budget at that site.");
     }
 
     /** Returns what transaction adds to the change stream, if a slot exists at its position in the order. */

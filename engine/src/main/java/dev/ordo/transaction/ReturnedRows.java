@@ -140,6 +140,7 @@ final class ReturnedRows {
         private final List<ResultColumn> columns = captured.statement().getColumns();
         private final int[] resultIndexes;
         private final boolean mayRepeatRows;
+        private final boolean hasUnknownOrigin;
 
         /** By row key, the versions that the statement has written. It may have returned any of them. */
         private final SetMultimap<ByteBuffer, ByteBuffer> writtenProjections = HashMultimap.create();
@@ -172,11 +173,14 @@ final class ReturnedRows {
             for (byte[] key : Sets.union(rowKeys, writtenKeys)) {
                 readProjections.addAll(listReturnedProjections(key));
             }
+            hasUnknownOrigin = rows.stream()
+                    .anyMatch(row -> row[resultIndex] != null
+                            && !readProjections.contains(encodeProjection(row, index -> index)));
         }
 
         Status getStatus(byte[] rowKey, boolean wasRead) {
             boolean wasWritten = writtenKeys.contains(rowKey);
-            Status status = wasWritten ? Status.UNKNOWN : Status.NOT_RETURNED;
+            Status status = wasWritten || hasUnknownOrigin ? Status.UNKNOWN : Status.NOT_RETURNED;
             for (ByteBuffer projection : listReturnedProjections(rowKey)) {
                 int returnedCount = returnedProjections.count(projection);
                 int readCount = readProjections.count(projection);

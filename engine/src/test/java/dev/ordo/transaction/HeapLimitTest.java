@@ -166,4 +166,13 @@ class HeapLimitTest {
             client.run("CREATE TABLE trips_%d (origin station)".formatted(index));
         }
     }
+
+    @Test
+    void countsThePeakOverheadOfSmallRows() {
+        client.run("CREATE TABLE numbers (id int PRIMARY KEY)");
+        assertThat(TestClient.catchError(() -> client.run("INSERT INTO numbers SELECT generate_series(1, 8000)"))
+                        .code())
+                .isEqualTo("54000");
+        client.run("INSERT INTO numbers SELECT generate_series(1, 5100)");
+    }
 }

@@ -110,6 +110,7 @@ final class Binder {
     /** Null in replay, and after planning. */
     @Nullable
     VerifiedIndexes verifiedIndexes;
+
     boolean readsLockingView;
 
     /** Whether the statement is the query of a new or stored view. */
