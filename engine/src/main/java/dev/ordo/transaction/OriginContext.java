@@ -378,14 +378,16 @@ final class OriginContext implements ExecutionContext {
         }
     }
 
-    private long capture(long tag, long freshValue) {
+    /** Returns the next value of the execution that is being repeated if it has tag, and otherwise defaultValue. */
+    private long getRepeatedValue(long tag, long defaultValue) {
         long[] repeated = repeatedValues;
-        long value = repeated != null
-                        && capturedLength < repeated.length
-                        && repeated[capturedLength] == tag
-                        && tag != CapturedValues.ADVISORY_LOCK
+        return repeated != null && capturedLength < repeated.length && repeated[capturedLength] == tag
                 ? repeated[capturedLength + 1]
-                : freshValue;
+                : defaultValue;
+    }
+
+    private long capture(long tag, long freshValue) {
+        long value = tag == CapturedValues.ADVISORY_LOCK ? freshValue : getRepeatedValue(tag, freshValue);
         if (capturedLength >= 2 * Replayer.MAX_ROW_COUNT) {
             replayObstacle = "it draws over " + Replayer.MAX_ROW_COUNT + " sequence, random or clock values";
             return value;
@@ -827,9 +829,10 @@ final class OriginContext implements ExecutionContext {
 
     private boolean acquireTransactionLock(@Nullable Object[] key, boolean isShared, boolean waits) {
         long lockId = AdvisoryLockTable.computeLockId(key);
-        boolean isAcquired =
-                acquireLock(new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION), waits);
         long call = CapturedValues.describeLock(lockId, isShared, waits);
+        // As in replay, a refusal is an input: the session may hold the lock by now.
+        boolean isAcquired = getRepeatedValue(CapturedValues.ADVISORY_LOCK, call) != ~call
+                && acquireLock(new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION), waits);
         capture(CapturedValues.ADVISORY_LOCK, isAcquired ? call : ~call);
         return isAcquired;
     }

@@ -1,8 +1,10 @@
 package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,5 +27,19 @@ class ReexecutionTest extends ServerFixture {
         otherClient.queryRows("CREATE INDEX ON notes (token)");
         assertThat(client.queryRows("COMMIT; SELECT * FROM notes WHERE id = lastval()"))
                 .isEqualTo(rows);
+    }
+
+    /** Flyway polls for its lock, migrates on another connection, and then commits its history row. */
+    @Test
+    void refusedLockStaysRefused() throws IOException {
+        String poll = "SELECT pg_try_advisory_xact_lock(7)";
+        otherClient.queryRows("SELECT pg_advisory_lock(7)");
+        assertThat(client.queryRows("BEGIN; " + poll)).containsExactly("f");
+        otherClient.queryRows("SELECT pg_advisory_unlock(7)");
+        await().atMost(Duration.ofMinutes(1)).until(() -> client.queryRows(poll), List.of("t")::equals);
+        client.queryRows("SELECT relname FROM pg_class WHERE relname = 'seats'");
+        otherClient.queryRows("CREATE TABLE notes (id int)");
+
+        assertThat(client.query("INSERT INTO seats VALUES (2, 0); COMMIT")).endsWith("C:COMMIT", "Z:I");
     }
 }
