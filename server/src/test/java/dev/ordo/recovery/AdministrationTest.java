@@ -92,7 +92,7 @@ class AdministrationTest {
     void verifyFindsTheSameWrongRowAtMajority() throws Exception {
         startSites(3);
         loseUpdateAt(2, 3);
-        List<Verdict> verdicts = verifySites();
+        List<Verdict> verdicts = verifySitesAt(2); // An outvoted site closes its connections at once.
         ExpectedFailure.assertStillFails(
                 "DIFFERS", () -> assertThat(verdicts.getFirst()).isEqualTo(Verdict.MATCH));
     }
@@ -516,7 +516,11 @@ class AdministrationTest {
     }
 
     private List<Verdict> verifySites() throws IOException, SQLException {
-        String report = execute(sites.getConfiguration(1), "SELECT ordo_verify()");
+        return verifySitesAt(1);
+    }
+
+    private List<Verdict> verifySitesAt(int siteId) throws IOException, SQLException {
+        String report = execute(sites.getConfiguration(siteId), "SELECT ordo_verify()");
         return new ObjectMapper()
                 .readValue(report, VerificationReport.class).sites().stream()
                         .map(SiteResult::verdict)
