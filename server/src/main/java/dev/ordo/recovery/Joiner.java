@@ -132,6 +132,7 @@ final class Joiner implements AutoCloseable {
 
     private void copyCheckpoint(TransferChannel control, Manifest manifest) throws IOException, InterruptedException {
         OrderState state = OrderState.decode(manifest.orderState());
+        host.protectLostCommits(state);
         Path incoming = directories.getIncoming();
         long totalBytes = CheckpointFile.sumSizes(manifest.files());
         try (CheckpointDownload download =

@@ -1,6 +1,7 @@
 package dev.ordo.recovery;
 
 import dev.ordo.broadcast.OrderState;
+import java.io.IOException;
 import java.util.Optional;
 
 /** The site or replica for which a {@link Joiner} copies a checkpoint. The joiner's thread calls it. */
@@ -14,6 +15,9 @@ interface JoinerHost {
 
     /** Returns whether the outdated rows may be deleted: those of a replica, or of a site beside an active majority. */
     boolean isStoreDispensable();
+
+    /** Quarantines the store if it may hold commits that checkpoint lacks. Called before the store can be deleted. */
+    default void protectLostCommits(OrderState checkpoint) throws IOException {}
 
     /** Announces the checkpoint whose copy begins. */
     default void beginStateTransfer(OrderState checkpoint) {}

@@ -1,5 +1,7 @@
 package dev.ordo.recovery;
 
+import dev.ordo.broadcast.Entry;
+import dev.ordo.broadcast.OrderState;
 import dev.ordo.server.config.Setting;
 import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.transport.BulkTransport;
@@ -13,11 +15,13 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a site's checkpoint to a replica, and then restarts the replica, which installs it. */
 public final class ReplicaTransfer implements AutoCloseable {
     private final StoreDirectories directories;
     private final Consumer<String> restartRequester;
+    private final Supplier<@Nullable OrderState> appliedState;
     private final Joiner joiner;
 
     /** Each round of attempts tries the sites of donorIds in order. */
@@ -25,7 +29,9 @@ public final class ReplicaTransfer implements AutoCloseable {
             SiteConfiguration configuration,
             BulkTransport transport,
             Supplier<List<Integer>> donorIds,
+            Supplier<@Nullable OrderState> appliedState,
             Consumer<String> restartRequester) {
+        this.appliedState = appliedState;
         this.directories = new StoreDirectories(configuration.getDataDirectory());
         this.restartRequester = restartRequester;
         TransferSettings settings = TransferSettings.createDefault(configuration.get(Setting.TRANSFER_RATE));
@@ -88,6 +94,18 @@ public final class ReplicaTransfer implements AutoCloseable {
                 untriedIds.addAll(donorIds.get());
             }
             return Optional.ofNullable(untriedIds.poll());
+        }
+
+        /** Without the forced view's entry, nothing shows where the two histories part. */
+        @Override
+        public void protectLostCommits(OrderState checkpoint) throws IOException {
+            OrderState applied = appliedState.get();
+            if (applied != null
+                    && Entry.getGeneration(applied.getView()) != Entry.getGeneration(checkpoint.getView())) {
+                directories.quarantineStore(
+                        "a forced recovery may have lost commits that this replica has applied, up to seqno="
+                                + applied.getSeqno());
+            }
         }
 
         @Override

@@ -105,7 +105,8 @@ final class Replica implements Node, Follower.Listener {
                 state == null
                         ? ClusterInitializer.createMembership(configuration.getSites())
                         : state.getConfiguration());
-        transfer = new ReplicaTransfer(configuration, upstreams, upstreams::getDonorIds, restartRequester);
+        transfer = new ReplicaTransfer(
+                configuration, upstreams, upstreams::getDonorIds, () -> Site.readAppliedState(store), restartRequester);
         closer.register(transfer::close);
 
         ReportRouter router = new ReportRouter(address.id(), this::handleReport, (_, frame) -> link.sendFrame(frame));

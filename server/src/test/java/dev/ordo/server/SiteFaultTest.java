@@ -30,8 +30,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -344,6 +346,36 @@ class SiteFaultTest {
         recoverMajority(3);
         waitUntil(() -> Files.exists(getDataDirectory(64).resolve("discarded")));
         sites.waitForState(64, SiteState.ACTIVE);
+    }
+
+    @Test
+    void replicaKeepsItsRowsIfTheForcedViewIsTrimmed() throws Exception {
+        startSites(3);
+        sites.addSite(64);
+        sites.startAll();
+        sites.stopSite(3);
+        executeWithRetries(64, "INSERT INTO seats VALUES (1)");
+        for (int siteId : List.of(64, 1, 2)) {
+            sites.stopSite(siteId);
+        }
+        sites.startSite(3);
+        recoverMajority(3);
+        executeWithRetries(3, "CREATE TABLE IF NOT EXISTS notes (body text)");
+        for (int index = 0; index < 60; index++) {
+            byte[] body = new byte[200_000];
+            new Random(index).nextBytes(body);
+            executeWithRetries(
+                    3,
+                    "INSERT INTO notes VALUES ('%s')".formatted(HexFormat.of().formatHex(body)));
+        }
+        sites.stopSite(3);
+        sites.startSite(3);
+        sites.waitForState(3, SiteState.ACTIVE);
+
+        sites.startSite(64);
+        sites.waitForState(64, SiteState.ACTIVE);
+
+        assertThat(getDataDirectory(64).resolve("discarded")).isNotEmptyDirectory();
     }
 
     /** Makes site 1 restart and fail to write its vote twice. Returns the directory that prevents the write. */
