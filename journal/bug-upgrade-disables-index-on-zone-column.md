@@ -9,8 +9,9 @@ Symptom: lookups became table scans, although no row had the zone MSK.
 Cause: [such an index may hold entries of 0.1.0](bug-unique-msk-index-accepts-duplicate.md), and its definition does not tell.
 
 Fix: the first query at a site that would otherwise scan the table has `IndexVerifier` compare the index with the table. If they agree,
-queries use it. An older snapshot is compared again, and gets 40001 if the index was still wrong there.
+queries use it. An older snapshot is compared again, and gets 40001 if the index was still wrong there. From cluster version 4 on, the site records
+the result in the catalog within 10 s, so that replays use the index too.
 
-Cost: one scan after each start of a site. The result is local, so a replay still scans the table, within its budget, until the index is created again.
+Cost: until then, one scan after each start of a site, and no replay of statements that use the index. Recording it is a schema change.
 
-Test: `EarlierDefinitionsTest.correctIndexOnAZoneColumnIsUsed` and `snapshotFromBeforeARepairDoesNotReadTheVerifiedIndex`.
+Test: `IndexConfirmationTest`, `EarlierDefinitionsTest.correctIndexOnAZoneColumnIsUsed` and `snapshotFromBeforeARepairDoesNotReadTheVerifiedIndex`.

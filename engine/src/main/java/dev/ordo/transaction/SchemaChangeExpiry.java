@@ -2,16 +2,18 @@ package dev.ordo.transaction;
 
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.PreparedSql;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.ddl.SchemaChangeDriver;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.type.ValueContext;
 import dev.ordo.storage.ReadMode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Periodically cancels the online schema changes whose session has died. Runs on the scheduler. */
+/** Periodically cancels the online schema changes whose session has died, and confirms verified indexes. Runs on the scheduler. */
 final class SchemaChangeExpiry {
     private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeExpiry.class);
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -29,24 +31,29 @@ final class SchemaChangeExpiry {
             return;
         }
         nextCheckNanos = nowNanos + INTERVAL_NANOS;
-        if (!site.readLatest(ReadMode.BLOCKING, site.catalogStore::load)
-                .getObjects(SchemaChange.class)
-                .isEmpty()) {
-            Transaction transaction =
-                    new Connection(site, SystemClient.INSTANCE).beginTransaction(TransactionOptions.DEFAULT);
-            Futures.whenDone(transaction.awaitReady(), _ -> cancelExpiredChanges(transaction));
+        Catalog catalog = site.readLatest(ReadMode.BLOCKING, site.catalogStore::load);
+        if (!catalog.getObjects(SchemaChange.class).isEmpty()) {
+            startStatement(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT);
+        } else if (site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+                && !site.sqlEngine.listVerifiedIndexes(catalog).isEmpty()) {
+            startStatement("SCHEMA CHANGE CONFIRM");
         }
     }
 
+    private void startStatement(String text) {
+        Transaction transaction =
+                new Connection(site, SystemClient.INSTANCE).beginTransaction(TransactionOptions.DEFAULT);
+        Futures.whenDone(transaction.awaitReady(), _ -> runStatement(text, transaction));
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // After a failed commit, the next check tries again.
-    private static void cancelExpiredChanges(Transaction transaction) {
+    private static void runStatement(String text, Transaction transaction) {
         try {
-            PreparedSql statement =
-                    transaction.prepare(SchemaChangeDriver.CANCEL_EXPIRED_STATEMENT, List.of(), ReadMode.BLOCKING);
+            PreparedSql statement = transaction.prepare(text, List.of(), ReadMode.BLOCKING);
             transaction.execute(statement, new Object[0], ReadMode.BLOCKING);
             transaction.commit(ReadMode.BLOCKING);
         } catch (SqlException e) {
-            LOGGER.info("could not cancel expired schema changes: {}", e.getMessage());
+            LOGGER.info("could not run {}: {}", text, e.getMessage());
         } finally {
             transaction.rollback();
         }

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
 import java.util.List;
@@ -144,4 +145,7 @@ public interface DdlSupport {
 
     /** Fires the TRUNCATE triggers of table, and returns whether they have changed the catalog. */
     boolean fireTruncateTriggers(Table table, TriggerTiming timing);
+
+    /** Returns the indexes that {@link Index#mayBeOutdated} by catalog, and that the site has found correct. */
+    List<TableIndex> listVerifiedIndexes(Catalog catalog);
 }

@@ -242,6 +242,9 @@ public sealed interface DdlStatement extends Statement {
     /** {@code SCHEMA CHANGE CANCEL oid}, or {@code CANCEL EXPIRED} if {@code oid} is 0. */
     record CancelSchemaChange(int oid) implements DdlStatement {}
 
+    /** {@code SCHEMA CHANGE CONFIRM} records in the catalog which indexes of earlier releases the site has found correct. */
+    record ConfirmIndexes() implements DdlStatement {}
+
     /**
      * VACUUM, ANALYZE or LOCK TABLE, which only check the tables.
      *

@@ -64,6 +64,7 @@ public final class DdlExecutor {
             case DdlStatement.StartSchemaChange start -> commandTag = new SchemaChangeCommands(context).start(start);
             case DdlStatement.AdvanceSchemaChange step -> commandTag = new SchemaChangeCommands(context).advance(step);
             case DdlStatement.FinishSchemaChange finish -> new SchemaChangeCommands(context).finish(finish.oid());
+            case DdlStatement.ConfirmIndexes _ -> new IndexCommands(context).confirmVerifiedIndexes();
             case DdlStatement.CancelSchemaChange cancel -> new SchemaChangeCommands(context).cancel(cancel.oid());
         }
         guard.preserveDefinitions(statement);
@@ -113,6 +114,7 @@ public final class DdlExecutor {
             case DdlStatement.StartSchemaChange _,
                     DdlStatement.AdvanceSchemaChange _,
                     DdlStatement.FinishSchemaChange _,
+                    DdlStatement.ConfirmIndexes _,
                     DdlStatement.CancelSchemaChange _ -> "SCHEMA CHANGE";
         };
     }

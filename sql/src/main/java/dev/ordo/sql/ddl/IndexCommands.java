@@ -6,6 +6,7 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -83,6 +84,14 @@ final class IndexCommands {
                         && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
                 ? index.withZoneHistory()
                 : index;
+    }
+
+    void confirmVerifiedIndexes() {
+        context.checkFeatureSupported(ValueContext.CORRECTED_CLUSTER_VERSION, "SCHEMA CHANGE CONFIRM");
+        for (TableIndex verified : context.support.listVerifiedIndexes(context.getCatalog())) {
+            context.editor.put(context.getTable(verified.table().oid())
+                    .withMember(verified.index().withZoneHistory()));
+        }
     }
 
     private Index.Key createKey(Table table, DdlStatement.IndexElement element) {

@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Execution;
 import dev.ordo.sql.executor.ForeignKeyLink;
@@ -236,5 +237,10 @@ final class DdlServices implements DdlSupport {
             triggers.fireForTruncate(timing, execution);
         }
         return !catalog.getVersion().equals(execution.getCatalog().getVersion());
+    }
+
+    @Override
+    public List<TableIndex> listVerifiedIndexes(Catalog catalog) {
+        return engine.listVerifiedIndexes(catalog);
     }
 }

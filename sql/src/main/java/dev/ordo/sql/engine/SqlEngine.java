@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
 import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.error.SqlException;
@@ -245,5 +246,10 @@ public final class SqlEngine {
     /** Describes key, or the prefix of one, by the catalog of transaction. */
     public KeyDescription describeKey(byte[] key, KeyValueTransaction transaction, ExecutionContext context) {
         return KeyDescriber.describeKey(catalogStore.load(transaction), key, context);
+    }
+
+    /** As {@link dev.ordo.sql.DdlSupport#listVerifiedIndexes}. */
+    public List<TableIndex> listVerifiedIndexes(Catalog catalog) {
+        return plans.getIndexVerifier().listVerifiedIndexes(catalog);
     }
 }

@@ -2,16 +2,20 @@ package dev.ordo.sql.executor;
 
 import com.google.common.hash.Hashing;
 import dev.ordo.sql.ExecutionContext;
+import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogVersion;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether an index that {@link Index#mayBeOutdated may be outdated} agrees with its table. From cluster version 3 on, no
@@ -34,6 +38,14 @@ public final class IndexVerifier {
 
     public boolean isVerified(Index index) {
         return verifiedSeqnos.containsKey(new Key(index));
+    }
+
+    /** Returns the verified indexes that catalog still takes for possibly outdated. */
+    public List<TableIndex> listVerifiedIndexes(Catalog catalog) {
+        return verifiedSeqnos.keySet().stream()
+                .flatMap(key -> Stream.ofNullable(catalog.findIndex(key.indexOid)))
+                .filter(found -> isVerified(found.index()) && found.index().mayBeOutdated(catalog))
+                .toList();
     }
 
     /** Returns whether index, one of those of writer, is correct. It may read the whole table. */

@@ -66,6 +66,10 @@ public final class Quantified extends Scalar {
         return isHashable;
     }
 
+    public boolean isAll() {
+        return isAll;
+    }
+
     /** Returns whether the left operand and the elements are rows that are compared field by field. */
     public boolean isRow() {
         return isRow;

@@ -49,6 +49,11 @@ public record FunctionDefinition(
                 name, parameterTypes, returnType, requiredCount, isVariadic, newIsStrict, volatility, binder);
     }
 
+    public FunctionDefinition withName(String newName) {
+        return new FunctionDefinition(
+                newName, parameterTypes, returnType, requiredCount, isVariadic, isStrict, volatility, binder);
+    }
+
     boolean acceptsArgumentCount(int argumentCount) {
         return argumentCount >= requiredCount && (isVariadic || argumentCount <= parameterTypes.size());
     }

@@ -129,6 +129,9 @@ final class AccessPlanner {
                         && (!needsVerification
                                 || requireNonNull(verified)
                                         .tryAdmit(table, index, best.cost() >= Plan.TABLE_ROW_COUNT))) {
+                    if (needsVerification) {
+                        binder.denyReplay("an index that only this site has verified");
+                    }
                     Plan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
                     if (request.getTotalCost(plan) < request.getTotalCost(best)) {

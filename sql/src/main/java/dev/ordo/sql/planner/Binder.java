@@ -84,6 +84,9 @@ final class Binder {
     /** Those of {@link #workingTableSlots} whose recursive term is being bound or planned. */
     final BitSet activeWorkingTableSlots = new BitSet();
 
+    /** The name in the first call of each routine, by oid. */
+    final Map<Integer, String> routineSpellings = new HashMap<>();
+
     final List<Subquery> subqueries = new ArrayList<>();
     final Map<Scalar, SemiJoin> semiJoins = new HashMap<>();
     final Set<View.Dependency> dependencies = new LinkedHashSet<>();

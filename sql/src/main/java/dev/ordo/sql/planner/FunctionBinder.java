@@ -206,7 +206,9 @@ final class FunctionBinder {
                 call.orderBy().stream().map(expressions::bindSortKey).toList();
         if (call.isDistinct()) {
             invocation.arguments.forEach(argument -> ExpressionBinder.createOrdering(argument, false, false));
-            if (!call.orderBy().stream().allMatch(key -> call.arguments().contains(key.expression()))) {
+            if (!call.orderBy().stream().allMatch(key -> call.arguments().contains(key.expression()))
+                    && (!order.stream().allMatch(key -> invocation.arguments.contains(key.expression()))
+                            || binder.usesOldBehavior("a sort key in another form than its DISTINCT argument"))) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
                         "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
@@ -275,7 +277,21 @@ final class FunctionBinder {
         binder.callsRoutine = true;
         binder.stableCallCount += RoutineBody.readsSnapshot(function) ? 1 : 0;
         binder.callsVolatileRoutine |= routine.volatility() == Routine.Volatility.VOLATILE;
-        return new Invocation(function, completeArguments(routine, coerced, argumentNames));
+        return new Invocation(unifySpelling(function, routine), completeArguments(routine, coerced, argumentNames));
+    }
+
+    /** Makes the calls of routine equal expressions, whether or not they name its schema, as stored definitions do. */
+    private ResolvedFunction unifySpelling(ResolvedFunction function, Routine routine) {
+        String spelling = binder.routineSpellings.computeIfAbsent(
+                routine.oid(), _ -> function.definition().name());
+        return spelling.equals(function.definition().name())
+                        || binder.usesOldBehavior("a routine that is called with and without its schema")
+                ? function
+                : new ResolvedFunction(
+                        function.definition().withName(spelling),
+                        function.argumentTypes(),
+                        function.returnType(),
+                        function.body());
     }
 
     /** pgjdbc passes each OUT parameter of a CallableStatement as a parameter of type void. */

@@ -400,8 +400,19 @@ final class ModificationBinder {
                 && (index.predicate() == null
                         || Source.splitConjuncts(TableCompiler.bindCondition(binder, targetRows, index.predicate()))
                                 .stream()
-                                .allMatch(required ->
-                                        known.stream().anyMatch(fact -> Implications.implies(fact, required))));
+                                .allMatch(required -> isImplied(known, required)));
+    }
+
+    private boolean isImplied(List<Scalar> known, Scalar required) {
+        if (known.stream().anyMatch(fact -> Implications.implies(fact, required))) {
+            return true;
+        }
+        // An earlier replay is not charged for the proof, and a statement for which it fails stays replayable.
+        String construct = "an ON CONFLICT predicate in another form than that of its index";
+        return !known.isEmpty()
+                && !(binder.environment.isReplay() && binder.usesOldBehavior(construct))
+                && new ArbiterPredicates(binder).isImplied(known, required)
+                && !binder.usesOldBehavior(construct);
     }
 
     BoundQuery bindUpdate(DmlStatement.Update update) {
