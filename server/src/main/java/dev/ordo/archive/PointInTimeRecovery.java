@@ -70,7 +70,7 @@ public final class PointInTimeRecovery {
     }
 
     private void applyThrough(Path storeDirectory, long lastSeqno) throws IOException {
-        try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
+        try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
             StateMachine machine = Engine.createOfflineStateMachine(store, Recovery.createRefusingAdminFunctions());
             for (long seqno = store.getPublishedSeqno() + 1; seqno <= lastSeqno; seqno++) {
                 applyEntry(machine, readEntry(seqno));

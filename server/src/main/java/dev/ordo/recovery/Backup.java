@@ -144,7 +144,7 @@ public final class Backup {
         Instant restoreTime = Instant.now();
         return (storeDirectory, membership) -> {
             copyStore(storeDirectory, useHardLinks);
-            try (RocksStore store = RocksStore.open(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
+            try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
                 StateMachine.refoundState(store, membership, restoreTime);
                 store.advanceDurableLogSeqno(store.getPublishedSeqno());
             }

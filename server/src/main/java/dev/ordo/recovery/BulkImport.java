@@ -118,7 +118,7 @@ public final class BulkImport {
     }
 
     private void createSchema(ScramVerifier password, String schema, DateOrder dateOrder) {
-        try (RocksStore store = RocksStore.open(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
+        try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreFiles.OFFLINE_OPTIONS)) {
             Engine.createFoundingState(store, PLACEHOLDER, password.format());
             BufferedTransaction transaction = new BufferedTransaction(store.getWriter(), ReadMode.BLOCKING);
             ImportContext context = ImportContext.createWithoutRows(timestamp);
@@ -135,7 +135,8 @@ public final class BulkImport {
     private void importTable(List<Copy> remainingCopies, DateOrder dateOrder, InputStream input) throws IOException {
         Path workDirectory = Files.createDirectory(storeDirectory.resolveSibling("runs"));
         try (BulkLoader loader = new BulkLoader(workDirectory, storeDirectory, StoreFiles.readSeqno(storeDirectory))) {
-            try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
+            try (RocksStore store =
+                            RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(BLOCK_CACHE_BYTES));
                     Snapshot snapshot = store.acquireSnapshot()) {
                 TableImport table =
                         new TableImport(sqlEngine, snapshot, remainingCopies, dateOrder, loader, timestamp, progress);

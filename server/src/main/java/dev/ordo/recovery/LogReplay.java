@@ -30,7 +30,7 @@ final class LogReplay {
 
     /** Applies the log of directory to the store in storeDirectory. Throws if it is damaged or does not continue that store. */
     static void applyLog(DataDirectory directory, Path storeDirectory) throws IOException {
-        try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
+        try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
             try {
                 new LogReplay(directory).applyEntries(store);
             } catch (IOException | RuntimeException | AssertionError e) {

@@ -27,6 +27,7 @@ public final class RocksStore implements Store {
     private final LayerReclaimer reclaimer;
     private final WriteBehind writeBehind;
     private final OverlayWriter writer;
+    private final boolean isOffline;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** One thread, which ends when it is idle, because a training takes many megabytes of heap. */
@@ -38,7 +39,8 @@ public final class RocksStore implements Store {
             new LinkedBlockingQueue<>(),
             ThreadPriority.createBackgroundFactory("ordo-model-training"));
 
-    private RocksStore(Path directory, StoreOptions options, boolean isOnlyCopy) {
+    private RocksStore(Path directory, StoreOptions options, boolean isOnlyCopy, boolean isOffline) {
+        this.isOffline = isOffline;
         this.directory = directory;
         this.options = options;
         StoreFiles.checkManifestExists(directory);
@@ -56,7 +58,7 @@ public final class RocksStore implements Store {
         }
         this.context = new BaseSnapshot.Context(database, tree, new RowCache(options.rowCacheBytes(), recentWrites));
         this.reclaimer = new LayerReclaimer(options.overlayBytes(), directory);
-        this.writeBehind = new WriteBehind(context, options, reclaimer, seqno, isOnlyCopy);
+        this.writeBehind = new WriteBehind(context, options, reclaimer, seqno, isOnlyCopy, !isOffline);
         this.writer = new OverlayWriter(options, recentWrites, writeBehind, reclaimer);
         writeBehind.start();
     }
@@ -68,7 +70,14 @@ public final class RocksStore implements Store {
 
     /** Damage that the cache's loader meets fails a store, so that it gets replaced, unless it {@code isOnlyCopy}. */
     public static RocksStore open(Path directory, StoreOptions options, boolean isOnlyCopy) {
-        return new RocksStore(directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)), isOnlyCopy);
+        return new RocksStore(
+                directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)), isOnlyCopy, false);
+    }
+
+    /** Opens a store whose writes no log can repeat. A full disk fails it, and {@link #close} throws unless it stores all that is published. */
+    public static RocksStore openOffline(Path directory, StoreOptions options) {
+        return new RocksStore(
+                directory, options.adaptToStoreSize(StoreFiles.sumTableFileBytes(directory)), false, true);
     }
 
     /** Lets {@link #open} accept the closed store in {@code directory} although another program has written rows to it. */
@@ -232,6 +241,11 @@ public final class RocksStore implements Store {
         writer.close();
         if (!writeBehind.stop(CLOSE_TIMEOUT_SECONDS)) {
             LOG.warn("The store in directory={} stays open until its remaining snapshots are closed", directory);
+        }
+        if (isOffline && getFlushedSeqno() < getPublishedSeqno()) {
+            writeBehind.checkHealthy();
+            throw new StorageException("the store in directory=%s ends at flushedSeqno=%d, before publishedSeqno=%d"
+                    .formatted(directory, getFlushedSeqno(), getPublishedSeqno()));
         }
     }
 }

@@ -46,6 +46,7 @@ final class WriteBehind implements Runnable {
     private volatile @Nullable Throwable failure;
     private volatile @Nullable String diskFullMessage;
     private final boolean toleratesDamagedRanges;
+    private final boolean waitsForDiskSpace;
     private boolean hasMetDamagedRange;
     private long lastFlushNanos = System.nanoTime();
     /** The size of the generations since the last flush began. A restart takes time in proportion to it. */
@@ -56,7 +57,9 @@ final class WriteBehind implements Runnable {
             StoreOptions options,
             LayerReclaimer reclaimer,
             long initialSeqno,
-            boolean toleratesDamagedRanges) {
+            boolean toleratesDamagedRanges,
+            boolean waitsForDiskSpace) {
+        this.waitsForDiskSpace = waitsForDiskSpace;
         this.toleratesDamagedRanges = toleratesDamagedRanges;
         this.context = context;
         this.rangeCacheUpdater = new RangeCacheUpdater(context.rangeCache(), options.rangeCacheBytes());
@@ -208,7 +211,7 @@ final class WriteBehind implements Runnable {
             maintain();
             diskFullMessage = null;
         } catch (StorageException e) {
-            if (!e.isDiskFull()) {
+            if (!e.isDiskFull() || !waitsForDiskSpace) {
                 throw e;
             }
             if (diskFullMessage == null) {

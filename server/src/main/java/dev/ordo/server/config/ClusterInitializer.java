@@ -61,7 +61,8 @@ public final class ClusterInitializer {
         }
         String verifier = ScramVerifier.create(password).format();
         return initializeCluster(sites, authorityDirectory, settings, (storeDirectory, membership) -> {
-            try (RocksStore store = RocksStore.open(storeDirectory, StoreOptions.createDefault(FOUNDING_CACHE_BYTES))) {
+            try (RocksStore store =
+                    RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(FOUNDING_CACHE_BYTES))) {
                 Engine.createFoundingState(store, membership, verifier);
                 store.advanceDurableLogSeqno(store.getPublishedSeqno());
                 return Objects.requireNonNull(Engine.readOrderState(store.getWriter()));
