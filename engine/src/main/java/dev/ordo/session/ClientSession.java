@@ -102,7 +102,7 @@ public final class ClientSession implements AutoCloseable {
             });
             return;
         }
-        SimpleQuery query = new SimpleQuery(text, writer, block, preparer, runner);
+        SimpleQuery query = new SimpleQuery(text, context, block, preparer, runner);
         startWithText(text, true, mode -> {
             Suspension pending = query.run(mode);
             return pending != null ? pending : endRequest(mode);

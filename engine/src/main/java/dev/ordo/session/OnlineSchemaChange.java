@@ -17,6 +17,7 @@ final class OnlineSchemaChange {
     private final SchemaChangeDriver driver;
     private final SessionContext context;
     private final TransactionBlock block;
+    private final SchemaChangeRetry retry;
     private final long startNanos = System.nanoTime();
 
     /** The result of the step that is committing. */
@@ -26,14 +27,20 @@ final class OnlineSchemaChange {
         this.driver = driver;
         this.context = context;
         this.block = block;
+        this.retry = new SchemaChangeRetry(context.engine);
     }
 
     /** Returns null if {@code sql}, which is alone in its transaction, always runs as a single one. */
     static @Nullable OnlineSchemaChange create(PreparedSql sql, SessionContext context, TransactionBlock block) {
-        SchemaChangeDriver driver = sql.isDdl()
+        SchemaChangeDriver driver = createDriver(sql);
+        return driver == null ? null : new OnlineSchemaChange(driver, context, block);
+    }
+
+    /** Returns null unless sql is DDL that the session repeats after a conflict. */
+    static @Nullable SchemaChangeDriver createDriver(PreparedSql sql) {
+        return sql.isDdl()
                 ? SchemaChangeDriver.create(new ParsedStatement(sql.getStatement(), sql.getText(), 0, 0))
                 : null;
-        return driver == null ? null : new OnlineSchemaChange(driver, context, block);
     }
 
     /** Runs the remaining steps, and sets the result of {@code portal}. Call it again after each suspension. */
@@ -46,8 +53,12 @@ final class OnlineSchemaChange {
                     return suspension;
                 }
             } catch (SqlException e) {
+                boolean hasLostAtCommit = stepResult != null && e.state() == SqlState.SERIALIZATION_FAILURE;
                 stepResult = null;
                 block.rollbackPart();
+                if (hasLostAtCommit && retry.canRetry()) {
+                    continue;
+                }
                 if (driver.isBlockedByOtherChange(e)) {
                     checkLockTimeout(e);
                     return Suspension.createOverloadDelay();
@@ -85,6 +96,7 @@ final class OnlineSchemaChange {
             Transaction transaction = block.beginStatement();
             result = transaction.execute(transaction.prepare(step, List.of(), mode), Portal.NO_PARAMETERS, mode);
             stepResult = result;
+            retry.recordAttempt(transaction);
         }
         Suspension suspension = block.commitPart(false, mode);
         if (suspension == null) {

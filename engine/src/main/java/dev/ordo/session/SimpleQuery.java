@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.sql.PreparedSql;
 import dev.ordo.storage.ReadMode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The progress through the statements of one Query message. */
 final class SimpleQuery {
     private final String text;
+    private final SessionContext context;
     private final ResponseWriter writer;
     private final TransactionBlock block;
     private final StatementPreparer preparer;
@@ -15,14 +17,18 @@ final class SimpleQuery {
     private int statementIndex;
     private @Nullable Portal portal;
 
+    /** Whether the statements so far are DDL with constant results, and make up the whole transaction. */
+    private boolean isDdlScript;
+
     SimpleQuery(
             String text,
-            ResponseWriter writer,
+            SessionContext context,
             TransactionBlock block,
             StatementPreparer preparer,
             PortalRunner runner) {
         this.text = text;
-        this.writer = writer;
+        this.context = context;
+        this.writer = context.writer;
         this.block = block;
         this.preparer = preparer;
         this.runner = runner;
@@ -36,6 +42,7 @@ final class SimpleQuery {
         }
         if (statements == null) {
             statements = ScriptStatement.split(text);
+            isDdlScript = statements.size() > 1 && block.canCommitInParts();
             if (statements.isEmpty()) {
                 writer.writeEmptyQueryResponse();
             }
@@ -48,12 +55,33 @@ final class SimpleQuery {
             }
             statementIndex++;
             portal = null;
+            if (isDdlScript && statementIndex == statements.size()) {
+                allowRetry(statements);
+            }
             if (writer.isFull()) {
                 block.releaseOutput();
                 return Suspension.OUTPUT;
             }
         }
         return null;
+    }
+
+    /** Lets the commit run script again if it loses to another schema change. */
+    private void allowRetry(List<ScriptStatement> script) {
+        SchemaChangeRetry retry = new SchemaChangeRetry(context.engine);
+        retry.recordAttempt(block.getTransaction());
+        block.setRepeatableOperation(new RepeatableOperation(
+                attempt -> {
+                    for (ScriptStatement statement : script) {
+                        context.checkInterrupted();
+                        attempt.execute(
+                                attempt.prepare(statement.text(), List.of(), ReadMode.BLOCKING),
+                                Portal.NO_PARAMETERS,
+                                ReadMode.BLOCKING);
+                    }
+                    retry.recordAttempt(attempt);
+                },
+                _ -> retry.canRetry()));
     }
 
     private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, ReadMode mode) {
@@ -65,6 +93,11 @@ final class SimpleQuery {
             PreparedStatement statement = preparer.prepare(parsed, List.of(), mode);
             StatementPreparer.checkNoParameters(statement.parameterTypes());
             portal = preparer.createPortal(statement, Portal.NO_PARAMETERS, Formats.TEXT);
+            PreparedSql sql = statement.sql();
+            isDdlScript = isDdlScript
+                    && statement.command() == null
+                    && sql != null
+                    && OnlineSchemaChange.createDriver(sql) != null;
             portal.isLastOfRequest = isLast;
             portal.allowsNewColumns = statement.command() == null;
             if (portal.columns != null) {

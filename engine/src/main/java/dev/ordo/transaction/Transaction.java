@@ -125,6 +125,11 @@ public final class Transaction {
         return recording != null && recording.getWriteCount() > 0;
     }
 
+    /** Returns whether it has read more than the catalog. */
+    public boolean hasReadRows() {
+        return recording != null && recording.hasReadRows();
+    }
+
     /** Returns an estimate of the heap that it holds outside the site's budget for transactions. */
     public long getUnreservedBytes() {
         return executor.getHeldByteCount() + (recording == null ? 0 : recording.getUnreservedByteCount());

@@ -7,12 +7,14 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statements that the jobs of {@code pg_restore --jobs} send at the same time. */
 class ParallelRestoreTest extends ServerFixture {
@@ -114,5 +116,44 @@ class ParallelRestoreTest extends ServerFixture {
         for (Future<List<String>> result : results) {
             assertThat(result.get()).containsExactly("5");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GRANT SELECT, INSERT ON seats TO %s",
+                "GRANT SELECT ON seats TO %1$s; GRANT INSERT ON seats TO %1$s"
+            })
+    void concurrentGrantsAllCommit(String script) throws Exception {
+        int jobCount = 24;
+        int roleCount = 5 * jobCount;
+        for (int role = 0; role < roleCount; role++) {
+            client.queryRows("CREATE ROLE r" + role);
+        }
+        List<Future<?>> results = new ArrayList<>();
+        CyclicBarrier start = new CyclicBarrier(jobCount);
+        try (ExecutorService jobs = Executors.newCachedThreadPool()) {
+            for (int job = 0; job < jobCount; job++) {
+                int firstRole = job;
+                WireClient jobClient = server.connect();
+                results.add(jobs.submit(() -> {
+                    try (jobClient) {
+                        start.await();
+                        for (int role = firstRole; role < roleCount; role += jobCount) {
+                            jobClient.queryRows(script.formatted("r" + role));
+                        }
+                        return null;
+                    }
+                }));
+            }
+        }
+
+        for (Future<?> result : results) {
+            result.get();
+        }
+        assertThat(
+                        client.queryRows(
+                                "SELECT count(*) FROM pg_roles WHERE rolname LIKE 'r%' AND has_table_privilege(rolname, 'seats', 'SELECT') AND has_table_privilege(rolname, 'seats', 'INSERT')"))
+                .containsExactly(Integer.toString(roleCount));
     }
 }
