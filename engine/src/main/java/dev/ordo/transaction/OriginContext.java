@@ -775,7 +775,8 @@ final class OriginContext implements ExecutionContext {
     public @Nullable ExportView getExportView() {
         ExportView.Client exportClient = client.findExportClient();
         if (exportView == null && exportClient != null) {
-            exportView = new ExportView(exportClient);
+            exportView =
+                    new ExportView(exportClient, state -> connection.site.sqlEngine.qualifyDefinitions(state, this));
         }
         return exportView;
     }

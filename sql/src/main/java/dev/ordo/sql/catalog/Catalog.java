@@ -16,6 +16,8 @@ import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,11 +209,27 @@ public final class Catalog {
 
     /** Returns whether {@code sequence} generates the values of an identity column. */
     public boolean isIdentitySequence(Sequence sequence) {
-        return sequence.ownerTableOid() != 0
-                && getTable(sequence.ownerTableOid())
-                                .getColumn(sequence.ownerColumnId())
-                                .identity()
-                        != Column.Identity.NONE;
+        if (sequence.ownerTableOid() == 0) {
+            return false;
+        }
+        Column column = getTable(sequence.ownerTableOid()).getColumn(sequence.ownerColumnId());
+        // A former serial column also owns the sequence of its earlier default.
+        return column.identity() != Column.Identity.NONE
+                && (getOwnedSequences(sequence.ownerTableOid(), column.id()).size() == 1
+                        || NameRewriter.findReferences(this, Objects.requireNonNull(column.defaultValue())).stream()
+                                .anyMatch(object -> object.oid() == sequence.oid()));
+    }
+
+    /** Returns the sequence that generates the values of the column, if that is an identity column. */
+    public Optional<Sequence> findIdentitySequence(int tableOid, int columnId) {
+        return getOwnedSequences(tableOid, columnId).stream()
+                .filter(this::isIdentitySequence)
+                .findFirst();
+    }
+
+    /** Returns a copy with object in place of the one with its oid, for display only. */
+    public Catalog withUnstoredObject(CatalogObject object) {
+        return new Catalog(version, objects.withObject(object), sizes);
     }
 
     /** Returns the functions and procedures called {@code name}, in search path order. */

@@ -9,6 +9,11 @@ public interface CatalogContext extends FunctionContext {
     /** Returns the statement's catalog. */
     Catalog getCatalog();
 
+    /** Returns the catalog whose definitions the client is shown. */
+    default Catalog getDisplayedCatalog() {
+        return getCatalog();
+    }
+
     /** Returns the search path, with {@code $user} expanded. */
     List<String> getExpandedSearchPath();
 

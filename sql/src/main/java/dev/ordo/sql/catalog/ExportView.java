@@ -7,6 +7,7 @@ import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.SourceExpression;
 import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.parser.TextEditor;
 import java.util.List;
@@ -37,10 +38,13 @@ public final class ExportView {
     public record GeneratedColumn(Table table, Column column) {}
 
     private final Client client;
+    private final Function<KeyValueTransaction, Catalog> qualifier;
+    private @Nullable Catalog qualifiedCatalog;
     private @Nullable CatalogVersion cachedVersion;
     private @Nullable Catalog cachedCatalog;
 
-    public ExportView(Client client) {
+    public ExportView(Client client, Function<KeyValueTransaction, Catalog> qualifier) {
+        this.qualifier = qualifier;
         this.client = client;
     }
 
@@ -67,13 +71,13 @@ public final class ExportView {
                 if (client == Client.PG_DUMP) {
                     table = table.withTrigger(createTrigger(triggerOid, generated.column));
                 }
-                result = replaceTable(result, table);
+                result = result.withUnstoredObject(table);
             }
             triggerOid++;
         }
         if (client == Client.PG_DUMP) {
             for (Table table : result.getObjects(Table.class)) {
-                result = replaceTable(result, table.mapExpressions(ExportView::replaceExtensionCalls));
+                result = result.withUnstoredObject(table.mapExpressions(ExportView::replaceExtensionCalls));
             }
         }
         cachedVersion = catalog.getVersion();
@@ -81,8 +85,12 @@ public final class ExportView {
         return result;
     }
 
-    private static Catalog replaceTable(Catalog catalog, Table table) {
-        return new Catalog(catalog.getVersion(), catalog.objects.withObject(table), catalog.sizes);
+    /** Returns catalog, which is that of transaction, with its definitions as this client must see them. */
+    public Catalog qualifyDefinitions(Catalog catalog, KeyValueTransaction transaction) {
+        if (qualifiedCatalog == null || !qualifiedCatalog.getVersion().equals(catalog.getVersion())) {
+            qualifiedCatalog = client == Client.PG_DUMP ? qualifier.apply(transaction) : catalog;
+        }
+        return qualifiedCatalog;
     }
 
     /** PostgreSQL has this alias only in an extension, which a dump does not create. */

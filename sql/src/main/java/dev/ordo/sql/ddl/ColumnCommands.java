@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -298,18 +299,17 @@ final class ColumnCommands {
             context.editor.put(
                     table.withColumn(column.withDefault(column.defaultValue(), toIdentity(action.isAlways()))));
         }
-        for (Sequence sequence : context.getCatalog().getOwnedSequences(table.oid(), column.id())) {
-            new SequenceCommands(context).applyOptions(sequence, action.options());
-        }
+        context.getCatalog()
+                .findIdentitySequence(table.oid(), column.id())
+                .ifPresent(sequence -> new SequenceCommands(context).applyOptions(sequence, action.options()));
     }
 
     void dropIdentity(Table table, AlterTableAction.DropIdentity action) {
         Column column = table.getColumn(action.column());
         if (checkIdentity(table, column, action.ifExists())) {
+            Optional<Sequence> sequence = context.getCatalog().findIdentitySequence(table.oid(), column.id());
             putDefault(table, column, null);
-            context.getCatalog()
-                    .getOwnedSequences(table.oid(), column.id())
-                    .forEach(new DropCommands(context, false)::dropObject);
+            sequence.ifPresent(new DropCommands(context, false)::dropObject);
         }
     }
 

@@ -11,7 +11,6 @@ import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
-import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
@@ -144,10 +143,10 @@ final class ColumnTypeChange {
     private void updateDependents() {
         checkForeignKeys(needsRewrite());
         if (column.identity() != Column.Identity.NONE) {
-            for (Sequence sequence : context.getCatalog().getOwnedSequences(table.oid(), column.id())) {
-                new SequenceCommands(context)
-                        .applyOptions(sequence, List.of(new SequenceOption.DataType(action.type())));
-            }
+            context.getCatalog()
+                    .findIdentitySequence(table.oid(), column.id())
+                    .ifPresent(sequence -> new SequenceCommands(context)
+                            .applyOptions(sequence, List.of(new SequenceOption.DataType(action.type()))));
         }
     }
 

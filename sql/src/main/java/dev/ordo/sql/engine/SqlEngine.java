@@ -15,6 +15,7 @@ import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.TableMember;
+import dev.ordo.sql.ddl.DumpedDefinitions;
 import dev.ordo.sql.ddl.StagedLoads;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -241,6 +242,12 @@ public final class SqlEngine {
     /** Returns context with the names of the objects in the catalog of transaction, to format regclass and the like. */
     public ValueContext createValueContext(KeyValueTransaction transaction, ExecutionContext context) {
         return createExecution(transaction, context);
+    }
+
+    /** Returns the catalog of transaction as a dump must show it. */
+    public Catalog qualifyDefinitions(KeyValueTransaction transaction, ExecutionContext context) {
+        Execution execution = createExecution(transaction, context);
+        return DumpedDefinitions.qualifyNames(execution.getCatalog(), new DdlServices(this, execution));
     }
 
     /** Describes key, or the prefix of one, by the catalog of transaction. */

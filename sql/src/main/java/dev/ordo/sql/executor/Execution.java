@@ -604,6 +604,12 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public Catalog getDisplayedCatalog() {
+        ExportView view = getExportView();
+        return view == null ? getCatalog() : view.qualifyDefinitions(getCatalog(), transaction);
+    }
+
+    @Override
     public @Nullable ExportView getExportView() {
         return context.getExportView();
     }

@@ -34,7 +34,7 @@ final class ExportedColumns {
         ExportView view = execution.getExportView();
         return view == null
                 ? execution.getCatalog()
-                : view.hideExpressions(execution.getCatalog(), table -> switch (view.getClient()) {
+                : view.hideExpressions(execution.getDisplayedCatalog(), table -> switch (view.getClient()) {
                     case PG_DUMP -> listDifferingColumnIds(environment, table, execution);
                     case SUBSCRIBER ->
                         Optional.ofNullable(table.findIdentityIndex())

@@ -57,6 +57,11 @@ final class DefinitionFormatter {
 
     /** Returns the default or generation that PostgreSQL would list for {@code column}; an identity has none. */
     static @Nullable SourceExpression findDefault(Column column) {
+        if (column.defaultValue() != null
+                && column.defaultValue().expression() instanceof Expression.NullLiteral
+                && column.type().modifier() < 0) {
+            return null;
+        }
         return column.generation() != null
                 ? column.generation()
                 : column.identity() == Column.Identity.NONE ? column.defaultValue() : null;
@@ -68,9 +73,8 @@ final class DefinitionFormatter {
         if (value == null) {
             return null;
         }
-        return value.expression() instanceof Expression.StringLiteral literal
-                ? Identifiers.quoteLiteral(literal.value()) + "::" + names.formatUnlimitedType(column.type())
-                : formatCondition(value, isOperand(value.expression()));
+        String constant = ConstantDefaults.formatConstant(value.expression(), column.type(), catalog, names);
+        return constant != null ? constant : formatCondition(value, isOperand(value.expression()));
     }
 
     /** Returns the statement that makes column a generated one, and keeps its stored values. */

@@ -21,7 +21,7 @@ final class FunctionList {
         }
 
         Catalog getCatalog() {
-            return context.getCatalog();
+            return context.getDisplayedCatalog();
         }
 
         ObjectNames getNames() {

@@ -175,8 +175,9 @@ final class InformationSchemaObjects {
 
     private static @Nullable String findIdentityOption(
             Catalog catalog, ColumnEntry entry, Function<Sequence, Object> getter) {
-        return catalog.getOwnedSequences(entry.relation().oid(), entry.column().id()).stream()
-                .filter(catalog::isIdentitySequence)
+        return catalog
+                .findIdentitySequence(entry.relation().oid(), entry.column().id())
+                .stream()
                 .map(getter)
                 .map(Object::toString)
                 .findFirst()

@@ -114,7 +114,7 @@ public final class TextFormat {
         return result;
     }
 
-    private static boolean parseBoolean(String text) {
+    public static boolean parseBoolean(String text) {
         return switch (text.trim().toLowerCase(Locale.ROOT)) {
             case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
             case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;

@@ -220,4 +220,30 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT to_char(52.5::real, '90.00000') || to_char(-0.01::float8, '0.9')"))
                 .containsExactly(" 52.50000 0.0");
     }
+
+    @Test
+    void dumpQualifiesRowTypesSequencesAndOverloadsOfBuiltInFunctions() {
+        database.executeScript("""
+                CREATE FUNCTION round(float8, int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT 1';
+                CREATE SEQUENCE numbers; CREATE TABLE rooms (rate float8 CHECK (true)); CREATE VIEW report AS SELECT 1.0 AS rate""");
+        editObject(
+                View.class,
+                view -> view.withQueryText(
+                        "SELECT round(rate, 2) + currval('numbers') FROM jsonb_populate_record(NULL::rooms, '{}')"));
+        editObject(
+                Table.class,
+                table -> table.mapExpressions(_ -> Parser.parseExpression("round(rate, 2) > round(1.5, 0)")));
+
+        Catalog catalog = database.getEngine().qualifyDefinitions(database.getTransaction(), database);
+
+        assertThat(catalog.getObjects(View.class).getFirst().queryText())
+                .contains("public.round", "public.numbers", "public.rooms");
+        assertThat(catalog.getObjects(Table.class)
+                        .getFirst()
+                        .checks()
+                        .getFirst()
+                        .condition()
+                        .text())
+                .isEqualTo("public.round(rate, 2) > pg_catalog.round(1.5, 0)");
+    }
 }

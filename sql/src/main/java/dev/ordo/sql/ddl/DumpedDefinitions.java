@@ -1,0 +1,72 @@
+package dev.ordo.sql.ddl;
+
+import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SyntaxTrees;
+import dev.ordo.sql.ast.TypeName;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.View;
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.parser.Parser;
+import dev.ordo.sql.parser.TextEditor;
+import java.util.List;
+import java.util.Objects;
+
+/** Qualifies the names that earlier releases have stored without their schemas, because a dump is restored with an empty search path. */
+public final class DumpedDefinitions {
+    private DumpedDefinitions() {}
+
+    /** Returns a copy of catalog with such names qualified. Nothing is stored. */
+    public static Catalog qualifyNames(Catalog catalog, DdlSupport support) {
+        Catalog result = catalog;
+        for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
+            SchemaObject current = object;
+            for (var entry : StoredDefinition.listDefinitions(object).entrySet()) {
+                StoredDefinition definition = entry.getValue();
+                String text =
+                        definition.isStatement() ? definition.getText() : qualifyText(definition, catalog, support);
+                if (!text.equals(definition.getText())) {
+                    current = Objects.requireNonNull(
+                                    StoredDefinition.listDefinitions(current).get(entry.getKey()))
+                            .replaceText(text);
+                    result = result.withUnstoredObject(current);
+                }
+            }
+        }
+        return result;
+    }
+
+    private static String qualifyText(StoredDefinition definition, Catalog catalog, DdlSupport support) {
+        List<String> searchPath = definition.owner() instanceof View view
+                ? view.searchPath()
+                : catalog.getDefinitionSearchPath(definition.owner().schemaOid());
+        boolean isQuery = definition.owner() instanceof View;
+        String text = definition.getText();
+        try {
+            TextEditor editor = new TextEditor(text);
+            if (needsBinding(isQuery ? Parser.parseQuery(text) : Parser.parseExpression(text), catalog, searchPath)) {
+                DefinitionRewriter.qualifyNames(editor, definition.resolveNames(catalog, support), catalog, false);
+            }
+            NameRewriter rewriter = new NameRewriter(catalog, searchPath, catalog::getQualifiedName);
+            return isQuery
+                    ? rewriter.rewriteQuery(editor.getText())
+                    : rewriter.rewriteExpression(Parser.parseExpression(editor.getText()))
+                            .text();
+        } catch (SqlException e) {
+            DefinitionRewriter.requireBindingError(e);
+            return text;
+        }
+    }
+
+    /** Returns whether an unqualified name in tree may denote a routine or a row type. */
+    private static boolean needsBinding(Object tree, Catalog catalog, List<String> searchPath) {
+        return SyntaxTrees.findAll(tree, Expression.FunctionCall.class).stream()
+                        .anyMatch(call -> call.name().schema() == null
+                                && !catalog.getRoutines(call.name(), searchPath).isEmpty())
+                || SyntaxTrees.findAll(tree, TypeName.class).stream()
+                        .anyMatch(
+                                type -> type.name().schema() == null && catalog.findRowType(type, searchPath) != null);
+    }
+}
