@@ -21,7 +21,12 @@ final class ConstantDefaults {
             SqlType type = catalog.findRowType(cast.type(), List.of()) == null
                     ? catalog.findType(cast.type(), List.of())
                     : null;
-            return type == null ? null : formatLiteral(cast.operand(), type, names.formatType(type));
+            return type == null
+                    ? null
+                    : formatLiteral(
+                            cast.operand(),
+                            type,
+                            type.modifier() < 0 ? names.formatUnlimitedType(type) : names.formatType(type));
         }
         return formatLiteral(expression, columnType, names.formatUnlimitedType(columnType));
     }

@@ -13,7 +13,8 @@ class ColumnDefaultTest {
     void constantDefaultsAreShownAsTypedLiterals() {
         database.executeScript("""
                 CREATE TABLE bookings (a varchar(9) DEFAULT NULL, b boolean DEFAULT (NULL), c boolean DEFAULT 'yes',
-                    d varchar DEFAULT CAST('n' AS varchar), e text DEFAULT CAST(NULL AS text), f text DEFAULT 'abc'::varchar(2))""");
+                    d varchar DEFAULT CAST('n' AS varchar), e text DEFAULT CAST(NULL AS text), f text DEFAULT 'abc'::varchar(2),
+                    g char(3) DEFAULT 'EUR'::bpchar, h char(2)[] DEFAULT '{DE}'::bpchar[])""");
 
         assertThat(database.query("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum"))
                 .containsExactly(
@@ -21,7 +22,9 @@ class ColumnDefaultTest {
                         "true",
                         "'n'::character varying",
                         "NULL::text",
-                        "'abc'::character varying(2)");
+                        "'abc'::character varying(2)",
+                        "'EUR'::bpchar",
+                        "'{DE}'::bpchar[]");
     }
 
     @Test
