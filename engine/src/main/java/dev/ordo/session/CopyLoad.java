@@ -49,6 +49,7 @@ final class CopyLoad {
     /** Later parts are smaller, because every site applies a part at once while other commits wait. */
     private static final long PART_BYTES = 8 << 20;
 
+    private static final long MIN_PART_BYTES = 512 << 10;
     private static final int PART_KEY_COUNT = 50_000;
 
     /** A part conflicts with every change of the catalog, such as the start and the end of a staged load. */
@@ -76,7 +77,7 @@ final class CopyLoad {
     private final ContinuedStatement statement = new ContinuedStatement();
 
     /** The rows of the current part in the encoding of {@link ValueCodec}, to repeat it after a conflict. */
-    private final ByteWriter partRows = new ByteWriter();
+    private ByteWriter partRows = new ByteWriter();
 
     private final boolean isInBlock;
     private final boolean followsTruncation;
@@ -260,7 +261,7 @@ final class CopyLoad {
     private void deferInsertedRows() {
 
         deferredRows = new ByteReader(partRows.toByteArray());
-        partRows.truncate(0);
+        partRows = new ByteWriter();
         rowCount = 0;
     }
 
@@ -333,6 +334,7 @@ final class CopyLoad {
                     throw createChangedTableError();
                 }
                 strategy = Strategy.SINGLE_TRANSACTION;
+                partRows = new ByteWriter();
             }
             @Nullable
             Object[] row = deferredRows.hasRemaining() ? decodeRow(deferredRows) : decoder.nextRow(valueContext);
@@ -355,6 +357,11 @@ final class CopyLoad {
     private boolean isPartFull(Transaction transaction) {
         boolean isFirst = !hasCommittedPart;
         if (isFirst && deferredRows.hasRemaining()) {
+            return true;
+        }
+        // Parallel loads share the site's memory. Staging excludes other writers, which only TRUNCATE does anyway.
+        boolean mayEndEarly = !isFirst || (followsTruncation && strategy == Strategy.STAGED_PARTS);
+        if (mayEndEarly && transaction.getWriteBytes() >= MIN_PART_BYTES && context.engine.isMemoryScarce()) {
             return true;
         }
         return strategy != Strategy.SINGLE_TRANSACTION
@@ -427,7 +434,7 @@ final class CopyLoad {
 
     /** The load's own earlier parts may have caused the overload, so a later part waits for it to end. */
     private boolean canAwaitAdmission(SqlException error) {
-        return error.state() == SqlState.INSUFFICIENT_RESOURCES
+        return (error.state() == SqlState.INSUFFICIENT_RESOURCES || error.state() == SqlState.OUT_OF_MEMORY)
                 && (hasCommittedPart || isInBlock)
                 && ++partRefusalCount < MAX_PART_REFUSALS;
     }
@@ -449,7 +456,7 @@ final class CopyLoad {
         committedLineNumber = lastLineNumber;
         partAttemptCount = 0;
         partRefusalCount = 0;
-        partRows.truncate(0);
+        partRows = new ByteWriter();
     }
 
     /** Adds to error what a failed load has left, or how to load more. */

@@ -173,6 +173,11 @@ public final class Engine implements AutoCloseable {
         return new MemoryReservation(site.memory);
     }
 
+    /** Returns whether over half of the budget for transactions is reserved. */
+    public boolean isMemoryScarce() {
+        return site.memory.isOverHalfReserved();
+    }
+
     public SqlEngine getSqlEngine() {
         return site.sqlEngine;
     }

@@ -25,6 +25,10 @@ final class MemoryBudget {
         return reservedBytes.get();
     }
 
+    boolean isOverHalfReserved() {
+        return reservedBytes.get() > limitBytes / 2;
+    }
+
     void release(long byteCount) {
         if (byteCount != 0) {
             reservedBytes.addAndGet(-byteCount);

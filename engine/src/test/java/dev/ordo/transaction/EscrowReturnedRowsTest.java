@@ -140,4 +140,31 @@ class EscrowReturnedRowsTest {
         client.commit();
         assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly("5");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name = '11'", "name = '10'", "name = '15'", "name = '11', sold = 11"})
+    void valueOfABeforeTriggerIsCertified(String assignments) {
+        client.run(
+                "CREATE FUNCTION copy_count() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.sold := NEW.name::int; RETURN NEW; END'");
+        client.run(
+                "CREATE TRIGGER copy_count BEFORE UPDATE OF name ON events FOR EACH ROW EXECUTE FUNCTION copy_count()");
+        client.execute("SELECT * FROM events WHERE id = 2");
+        client.execute("UPDATE events SET " + assignments + " WHERE id = 2");
+        otherClient.run("UPDATE events SET sold = sold + 5 WHERE id = 2");
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        AFTER UPDATE OF name | UPDATE events SET name = OLD.name WHERE name = 'dance'
+        BEFORE UPDATE        | NEW.name := upper(NEW.name)
+        """)
+    void triggerOnAnotherColumnKeepsTheDifference(String event, String body) {
+        client.run("CREATE FUNCTION set_name() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + body
+                + "; RETURN NEW; END $$");
+        client.run("CREATE TRIGGER set_name " + event + " ON events FOR EACH ROW EXECUTE FUNCTION set_name()");
+        resetBesideSale("UPDATE events SET name = 'dance' WHERE id = 2 RETURNING *");
+        client.commit();
+        assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly("5");
+    }
 }

@@ -60,6 +60,17 @@ final class EscrowAssignments {
         }
     }
 
+    /** A value that a BEFORE trigger assigns may stem from the client's read, and has no recorded difference. So it is certified. */
+    void checkTriggerResult(@Nullable Object[] assignedRow, @Nullable Object[] newRow, Execution execution) {
+        for (int columnIndex = 0; columnIndex < oldRow.length; columnIndex++) {
+            if (isRead(table.columns().get(columnIndex))
+                    && !execution.usesOldBehavior("a BEFORE trigger after a read of an escrow column")
+                    && !areEqual(toDecimal(assignedRow[columnIndex]), toDecimal(newRow[columnIndex]))) {
+                execution.denyReplay("a BEFORE trigger that assigns an escrow column");
+            }
+        }
+    }
+
     private @Nullable Object computeValue(int columnIndex, Scalar expression, Frame frame) {
         Column column = table.columns().get(columnIndex);
         if (!isRead(column)) {

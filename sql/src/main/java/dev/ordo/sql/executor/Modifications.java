@@ -89,11 +89,18 @@ public final class Modifications {
         /** Replaces oldRow, and leaves the new row in the target's slots. Returns its key, or null if a trigger skips it. */
         byte @Nullable [] writeRow(
                 Target target, byte[] key, @Nullable Object[] oldRow, @Nullable Object[] assignedRow, Frame frame) {
+            @Nullable Object[] assignedValues = triggers == null ? assignedRow : assignedRow.clone();
             @Nullable
             Object[] newRow =
                     triggers == null ? assignedRow : target.fireBeforeChange(triggers, key, oldRow, assignedRow, frame);
             if (newRow == null) {
                 return null;
+            }
+            EscrowWrites escrowWrites =
+                    triggers == null || !triggers.hasBeforeTriggers() ? null : frame.execution.getEscrowWrites();
+            if (escrowWrites != null) {
+                new EscrowAssignments(escrowWrites, target, key, oldRow)
+                        .checkTriggerResult(assignedValues, newRow, frame.execution);
             }
             int firstEventIndex = StatementEvents.countPending(frame.execution);
             byte[] newKey = target.writer.updateRow(key, oldRow, newRow, keptColumns, frame.execution);
