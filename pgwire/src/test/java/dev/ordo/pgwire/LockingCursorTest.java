@@ -132,6 +132,8 @@ class LockingCursorTest extends ServerFixture {
     @ValueSource(
             strings = {
                 "SELECT id FROM locked_seats",
+                "SELECT id FROM first_seats FOR UPDATE",
+                "WITH a AS (SELECT id FROM seats FOR UPDATE), b AS (TABLE a) SELECT id FROM b",
                 "SELECT id FROM (SELECT * FROM locked_seats) s LIMIT 3",
                 "SELECT id FROM (SELECT * FROM (SELECT id FROM seats FOR UPDATE) a) b",
                 "SELECT id FROM (SELECT id FROM seats ORDER BY id LIMIT 3) s FOR UPDATE",
@@ -139,6 +141,7 @@ class LockingCursorTest extends ServerFixture {
             })
     void everyLockedQueryThatRunsOnceSkipsRows(String query) throws IOException {
         client.queryRows("CREATE VIEW locked_seats AS SELECT id FROM seats FOR UPDATE");
+        client.queryRows("CREATE VIEW first_seats AS SELECT id FROM seats ORDER BY id LIMIT 3");
         fetchAroundDeletion(query);
     }
 }

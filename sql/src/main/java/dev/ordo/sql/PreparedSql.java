@@ -36,7 +36,7 @@ public interface PreparedSql {
      */
     boolean isReadOnly();
 
-    /** Returns whether it reads a view that has a locking clause. */
+    /** Returns whether it reads a view that has a locking clause, or locks one that has a limit. */
     default boolean readsLockingView() {
         return false;
     }

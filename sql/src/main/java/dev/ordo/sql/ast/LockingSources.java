@@ -1,7 +1,10 @@
 package dev.ordo.sql.ast;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +20,17 @@ public final class LockingSources {
     /** For each relation that is scanned once, whether a locking clause applies to it. */
     private final IdentityHashMap<FromItem.Relation, Boolean> isLockedByRelation = new IdentityHashMap<>();
 
+    /** The queries around the one that is being added, innermost first. */
+    private final Deque<Query> enclosingQueries = new ArrayDeque<>();
+
     public LockingSources(Query query) {
+        this(query, false);
+    }
+
+    /** With inheritsLock, the locking clause of an outer query applies to query. */
+    public LockingSources(Query query, boolean inheritsLock) {
         outermostQuery = query;
-        addQuery(query, false);
+        addQuery(query, inheritsLock);
     }
 
     public boolean hasLockingClause() {
@@ -58,12 +69,14 @@ public final class LockingSources {
         if (!query.locking().isEmpty() || (inheritsLock && (query.limit() != null || query.offset() != null))) {
             lockedQueries.add(query);
         }
+        enclosingQueries.push(query);
         if (query.body() instanceof Query.SetOperation operation) {
             addQuery(operation.left(), false);
             addQuery(operation.right(), false);
         } else if (query.body() instanceof Query.Select select && select.from().size() == 1) {
             addOnlyItem(query, select.from().getFirst());
         }
+        enclosingQueries.pop();
     }
 
     private void addOnlyItem(Query query, FromItem item) {
@@ -75,7 +88,13 @@ public final class LockingSources {
                             subquery.alias() == null ? "" : subquery.alias().name()));
         } else if (item instanceof FromItem.Relation relation) {
             String name = relation.name().name();
-            Query table = relation.name().schema() == null ? findSingleUseTable(query, name) : null;
+            Query table = relation.name().schema() == null
+                    ? enclosingQueries.stream()
+                            .map(enclosing -> findSingleUseTable(enclosing, name))
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(null)
+                    : null;
             if (table != null) {
                 addQuery(table, false);
             } else {

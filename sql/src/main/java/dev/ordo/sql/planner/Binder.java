@@ -116,6 +116,9 @@ final class Binder {
 
     boolean readsLockingView;
 
+    /** Whether an outer locking clause would reach the LIMIT or OFFSET of a view. */
+    boolean readsLimitedView;
+
     /** Whether the statement is the query of a new or stored view. */
     boolean isViewQuery;
 

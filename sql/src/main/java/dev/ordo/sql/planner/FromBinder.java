@@ -191,6 +191,7 @@ final class FromBinder {
     private Query parseView(FromItem.Relation item, View view) {
         Query query = Parser.parseQuery(view.queryText());
         binder.readsLockingView |= new LockingSources(query).hasLockingClause();
+        binder.readsLimitedView |= new LockingSources(query, true).hasLockingClause();
         if (binder.lockableRows != null) {
             binder.lockableRows.sources.addView(item, query);
         }

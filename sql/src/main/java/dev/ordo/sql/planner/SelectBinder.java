@@ -281,6 +281,7 @@ final class SelectBinder {
                             name);
                 }
             }
+            binder.readsLockingView |= binder.readsLimitedView;
             new LockingPrivileges(binder, outerScope).checkItems(select.from(), clause.tables());
             for (Scope.RangeVariable variable : from.variables()) {
                 if (clause.tables().isEmpty() || clause.tables().contains(variable.name())) {
