@@ -166,9 +166,7 @@ public final class Follower implements AutoCloseable {
     private void receiveEntries(FeedMessage.Entries message) {
         for (List<Entry> entries = message.entries(); !isClosed; entries = List.of()) {
             link.sendUnsentPayloads();
-            if (message.isCurrent()) {
-                link.markHealthy();
-            }
+            link.recordUpstreamState(message.isCurrent());
             if (deliverEntries(entries) < MAX_UNAPPLIED_BYTES) {
                 return;
             }

@@ -33,6 +33,9 @@ public final class UpstreamLink {
     private volatile @Nullable FeedChannel channel;
     private volatile long lastHealthyNanos;
 
+    /** What the upstream said in its last complete message. */
+    private volatile boolean isUpstreamCurrent;
+
     /** The replica that an upstream has last sent this one to, or 0. */
     private volatile int redirectId;
 
@@ -46,7 +49,13 @@ public final class UpstreamLink {
     /** Returns the id of the upstream, or 0 if none has lately been heard to be current. */
     public int getUpstreamId() {
         FeedChannel current = channel;
-        return current != null && System.nanoTime() - lastHealthyNanos < failureTimeoutNanos ? current.getPeerId() : 0;
+        return current != null && isHealthy(current) ? current.getPeerId() : 0;
+    }
+
+    /** The bytes of an incomplete message count, since another upstream would send that message from its start. */
+    private boolean isHealthy(FeedChannel upstream) {
+        return System.nanoTime() - lastHealthyNanos < failureTimeoutNanos
+                || (isUpstreamCurrent && upstream.channel().getReadIdleTime().toNanos() < failureTimeoutNanos);
     }
 
     /** Returns whether candidateId would be better than the present upstream. */
@@ -73,7 +82,7 @@ public final class UpstreamLink {
             return false;
         }
         FeedChannel previous = channel;
-        lastHealthyNanos = System.nanoTime();
+        recordUpstreamState(true);
         channel = candidate;
         if (previous != null) {
             previous.close();
@@ -96,8 +105,11 @@ public final class UpstreamLink {
         return candidate.equals(channel);
     }
 
-    void markHealthy() {
-        lastHealthyNanos = System.nanoTime();
+    void recordUpstreamState(boolean isCurrent) {
+        isUpstreamCurrent = isCurrent;
+        if (isCurrent) {
+            lastHealthyNanos = System.nanoTime();
+        }
     }
 
     FeedMessage.Sites getSites() {

@@ -18,14 +18,14 @@ public interface BulkChannel extends AutoCloseable {
     /**
      * Sends {@code message}, which the caller must not modify afterwards. Blocks while the send buffer is full.
      *
-     * @throws IOException if the connection is closed, or the buffer stays full for {@code timeout}
+     * @throws IOException if the connection is closed, or the buffer is full and nothing leaves it for {@code timeout}
      */
     void send(byte[] message, Duration timeout) throws IOException;
 
     /**
      * Returns the next message.
      *
-     * @throws IOException if the connection is closed, or no message arrives within {@code timeout}
+     * @throws IOException if the connection is closed, or no byte arrives for {@code timeout}
      */
     byte[] receive(Duration timeout) throws IOException;
 

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking view of a Netty channel, with a bounded buffer in each direction. */
@@ -24,16 +25,24 @@ final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implem
     private static final int BUFFER_BYTES = 4 << 20;
     private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
+    /** A longer message is written in parts, whose completions show its progress. */
+    private static final int MAX_WRITE_BYTES = 512 << 10;
+
     private final int peerId;
+    private final LongSupplier nanoClock;
     private final Queue<byte[]> receivedMessages = new ArrayDeque<>();
     private volatile @Nullable Channel channel;
-    private volatile long lastReadNanos = System.nanoTime();
+    private volatile long lastReadNanos;
+    private long lastWriteNanos;
     private long receivedBytes;
     private long unsentBytes;
     private @Nullable String failure;
 
-    NettyBulkChannel(int peerId) {
+    NettyBulkChannel(int peerId, LongSupplier nanoClock) {
         this.peerId = peerId;
+        this.nanoClock = nanoClock;
+        this.lastReadNanos = nanoClock.getAsLong();
+        this.lastWriteNanos = lastReadNanos;
     }
 
     void addHandlers(ChannelPipeline pipeline) {
@@ -53,37 +62,43 @@ final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implem
                     "messageBytes=%d exceeds maxMessageBytes=%d".formatted(message.length, MAX_MESSAGE_BYTES));
         }
         synchronized (this) {
-            waitUntil(() -> failure == null && unsentBytes < BUFFER_BYTES, timeout);
-            unsentBytes += message.length;
+            waitUntil(() -> failure == null && unsentBytes < BUFFER_BYTES, () -> lastWriteNanos, timeout);
+            ByteBuf frame = Unpooled.wrappedBuffer(Unpooled.copyInt(message.length), Unpooled.wrappedBuffer(message));
+            unsentBytes += frame.readableBytes();
+            while (frame.isReadable()) {
+                int partBytes = Math.min(frame.readableBytes(), MAX_WRITE_BYTES);
+                getChannel().write(frame.readRetainedSlice(partBytes)).addListener(_ -> releaseSendBuffer(partBytes));
+            }
+            frame.release();
         }
-        getChannel()
-                .writeAndFlush(
-                        Unpooled.wrappedBuffer(Unpooled.copyInt(message.length), Unpooled.wrappedBuffer(message)))
-                .addListener(_ -> releaseSendBuffer(message.length));
+        getChannel().flush();
     }
 
     private synchronized void releaseSendBuffer(int byteCount) {
         unsentBytes -= byteCount;
+        lastWriteNanos = nanoClock.getAsLong();
         notifyAll();
     }
 
     @Override
     public synchronized byte[] receive(Duration timeout) throws IOException {
-        waitUntil(() -> !receivedMessages.isEmpty(), timeout);
+        waitUntil(() -> !receivedMessages.isEmpty(), () -> lastReadNanos, timeout);
         byte[] message = receivedMessages.remove();
         receivedBytes -= message.length + Channels.FRAME_HEADER_BYTES;
-        lastReadNanos = System.nanoTime(); // A full buffer may have suspended the reads.
+        lastReadNanos = nanoClock.getAsLong(); // A full buffer may have suspended the reads.
         getChannel().config().setAutoRead(receivedBytes < BUFFER_BYTES);
         return message;
     }
 
-    private void waitUntil(BooleanSupplier condition, Duration timeout) throws IOException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    /** The timeout starts again at progressNanos, so that a message of any size can pass a slow link. */
+    private void waitUntil(BooleanSupplier condition, LongSupplier progressNanos, Duration timeout) throws IOException {
+        long startNanos = nanoClock.getAsLong();
         while (!condition.getAsBoolean()) {
             if (failure != null) {
                 throw new IOException("bulk channel to site %d: %s".formatted(peerId, failure));
             }
-            long remainingNanos = deadlineNanos - System.nanoTime();
+            long idleSinceNanos = startNanos + Math.max(0, progressNanos.getAsLong() - startNanos);
+            long remainingNanos = timeout.toNanos() - (nanoClock.getAsLong() - idleSinceNanos);
             if (remainingNanos <= 0) {
                 throw new SocketTimeoutException(
                         "bulk channel to site %d: no progress in %s".formatted(peerId, timeout));
@@ -120,12 +135,14 @@ final class NettyBulkChannel extends SimpleChannelInboundHandler<ByteBuf> implem
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        lastReadNanos = System.nanoTime();
+        lastReadNanos = nanoClock.getAsLong();
     }
 
     @Override
     public Duration getReadIdleTime() {
-        return getChannel().config().isAutoRead() ? Duration.ofNanos(System.nanoTime() - lastReadNanos) : Duration.ZERO;
+        return getChannel().config().isAutoRead()
+                ? Duration.ofNanos(nanoClock.getAsLong() - lastReadNanos)
+                : Duration.ZERO;
     }
 
     @Override

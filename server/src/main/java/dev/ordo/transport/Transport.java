@@ -233,7 +233,7 @@ public final class Transport implements BulkTransport, Closeable {
 
     @Override
     public BulkChannel openChannel(int peerId, Duration timeout) throws IOException {
-        NettyBulkChannel bulkChannel = new NettyBulkChannel(peerId);
+        NettyBulkChannel bulkChannel = new NettyBulkChannel(peerId, System::nanoTime);
         SocketChannel socket = dialPeer(peerId, Preamble.BULK_CHANNEL).socket();
         channels.add(connector.secureConnection(
                 socket, peerId, true, backgroundLoops.next(), timeout, bulkChannel::addHandlers));
@@ -327,7 +327,7 @@ public final class Transport implements BulkTransport, Closeable {
                 establishLane(new PeerSocket(socket, preamble), LANES[preamble.channel()], false);
                 return;
             }
-            bulkChannel = new NettyBulkChannel(peerId);
+            bulkChannel = new NettyBulkChannel(peerId, System::nanoTime);
             channels.add(connector.secureConnection(
                     socket,
                     peerId,

@@ -3,6 +3,7 @@ package dev.ordo.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.transport.BulkChannel;
 import java.io.IOException;
 import java.time.Duration;
@@ -62,5 +63,16 @@ class UpstreamLinkTest {
         link.submitOwnPayload(new byte[] {2});
 
         assertThat(payloadIds).as("payloadIds=%s", payloadIds).containsExactly(1, 2);
+    }
+
+    @Test
+    void keepsCurrentUpstreamWhileBytesOfALargeMessageArrive() {
+        UpstreamLink link = new UpstreamLink(1, Duration.ofNanos(1));
+        link.offerChannel(new FeedChannel(new RecordingChannel(new ArrayList<>())));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+        assertThat(link.needsCandidate(2)).isFalse();
+
+        link.recordUpstreamState(false);
+        assertThat(link.needsCandidate(2)).isTrue();
     }
 }
