@@ -37,6 +37,7 @@ final class LogRepair {
     private final DiskQueue disk;
     private final Election election;
     private final Delivery delivery;
+    private final SlowTransfers slowTransfers;
     /** By first seqno. */
     private final TreeMap<Long, Range> ranges = new TreeMap<>();
     /** A position that a peer had reached at {@link #targetNanos}. Failing to reach it in time starts a repair. */
@@ -79,6 +80,7 @@ final class LogRepair {
         this.disk = disk;
         this.election = election;
         this.delivery = delivery;
+        this.slowTransfers = new SlowTransfers(site);
         this.repairableNanos = site.getNowNanos();
     }
 
@@ -138,8 +140,10 @@ final class LogRepair {
     void handleResponse(Peer peer, LogResponse response) {
         Range range = ranges.get(response.firstSeqno());
         if (source == null || peer.id != source.id || range == null || range.response != null) {
+            slowTransfers.recordResponse(response, true);
             return;
         }
+        slowTransfers.recordResponse(response, false);
         List<Entry> entries = response.entries();
         if (entries.isEmpty()) {
             avoid(peer);
@@ -195,6 +199,7 @@ final class LogRepair {
         if (isFollowing) {
             goalSeqno = Math.max(goalSeqno, currentSource.lastPosition.seqno());
         } else if (log.getLastView() == currentSource.lastPosition.view() && log.getLastSeqno() >= goalSeqno) {
+            slowTransfers.clearDeadline();
             cancel();
             return true;
         }
@@ -232,6 +237,11 @@ final class LogRepair {
     /** Returns whether the pending requests or their responses are probably lost. */
     private boolean hasFailed(Peer currentSource) {
         long idleNanos = site.getNanosSince(Math.max(progressNanos, responseNanos));
+        if (slowTransfers.isTransferPending()
+                && canServe(currentSource)
+                && currentSource.routeChangedNanos <= progressNanos) {
+            return false;
+        }
         if (!canServe(currentSource) || idleNanos >= 2 * (site.failureTimeoutNanos + site.getQueueAllowanceNanos())) {
             return true;
         }
@@ -248,7 +258,11 @@ final class LogRepair {
     }
 
     private boolean canServe(Peer peer) {
-        return election.isAvailable(peer) && !election.followsDeposedSequencer(peer) && peer.report.serves(site.id);
+        // AbsentVoterWait ends only after a copy of each later log, however slow its site is.
+        boolean isAwaited = peer.isConnected && !election.isVoting() && !peers.hearsWorkingMajority();
+        return (election.isAvailable(peer) || isAwaited)
+                && !election.followsDeposedSequencer(peer)
+                && peer.report.serves(site.id);
     }
 
     private LogPosition findBestPosition(boolean isStableOnly) {

@@ -13,8 +13,6 @@ final class Submissions {
     /** It also allows for 1 Mbit/s, up to this many failure timeouts, since resubmissions worsen a congestion. */
     private static final int SLOW_TRANSFER_TIMEOUTS = 3;
 
-    private static final long SLOW_TRANSFER_NANOS_PER_BYTE = 8000;
-
     private static final int MAX_CHEAP_RESUBMISSION_BYTES = 16 << 10;
     private static final int MAX_BACKOFF_FACTOR = 3;
 
@@ -176,7 +174,7 @@ final class Submissions {
         return site.failureTimeoutNanos * Math.min(1 + timeoutCount, MAX_BACKOFF_FACTOR)
                 + site.getQueueAllowanceNanos()
                 + byteCount * TRANSFER_NANOS_PER_BYTE
-                + Math.min(byteCount * SLOW_TRANSFER_NANOS_PER_BYTE, SLOW_TRANSFER_TIMEOUTS * site.failureTimeoutNanos);
+                + Math.min(byteCount * SlowTransfers.NANOS_PER_BYTE, SLOW_TRANSFER_TIMEOUTS * site.failureTimeoutNanos);
     }
 
     private void send(Payload payload, long recipientSet) {

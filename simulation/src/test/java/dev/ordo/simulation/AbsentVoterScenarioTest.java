@@ -5,6 +5,7 @@ import static dev.ordo.simulation.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.BroadcastStatus.Participation;
+import dev.ordo.broadcast.Channel;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,25 @@ class AbsentVoterScenarioTest {
         assertThat(scenario.getStatus(2).stableSeqno()).isGreaterThan(committedSeqno);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {400, 1500})
+    void copiesLaterLogOfPeerWithSlowLinks(long extraDelayMillis) {
+        Scenario scenario = stopAllSitesWithLaterLogAtSite1();
+        scenario.network.impair(1, extraDelayMillis * MILLISECOND, 1_000_000, 1000 * SECOND);
+        scenario.measureWorstLatencyMillis(scenario.cluster::startAll, 15 * SECOND, 2, 3);
+    }
+
+    /** Its entries may be commits that another disk has lost, so no timeout gives them up. */
+    @Test
+    void waitsForLaterLogThatCannotBeCopiedUntilItsSiteStops() {
+        Scenario scenario = stopAllSitesWithLaterLogAtSite1();
+        IntStream.of(2, 3).forEach(siteId -> scenario.network.cutChannel(1, siteId, Channel.CATCH_UP));
+        scenario.cluster.startAll();
+        scenario.loop.runFor(60 * SECOND);
+        assertThat(scenario.getStatus(2).participation()).isEqualTo(Participation.REJOINING);
+        scenario.measureWorstLatencyMillis(() -> scenario.cluster.kill(1), 13 * SECOND, 2, 3);
+    }
+
     @Test
     void copiesLogWhoseResponsesSilenceItsOnlySource() {
         Scenario scenario = new Scenario(1, ClusterOptions.createDefault(3), 10 * MILLISECOND, 4000).startSites();
@@ -153,5 +173,15 @@ class AbsentVoterScenarioTest {
         scenario.loop.runFor(absenceSeconds * SECOND);
         assertThat(scenario.getStatus(2).participation()).isEqualTo(Participation.REJOINING);
         scenario.measureWorstLatencyMillis(() -> scenario.cluster.start(1), 6 * SECOND, 1, 2, 3);
+    }
+
+    private static Scenario stopAllSitesWithLaterLogAtSite1() {
+        Scenario scenario = Scenario.start(3);
+        scenario.network.isolate(1);
+        scenario.loop.runFor(100 * MILLISECOND);
+        IntStream.of(1, 2, 3).forEach(siteId -> scenario.cluster.crash(siteId, 1));
+        scenario.loop.runFor(SECOND);
+        scenario.network.restoreAll();
+        return scenario;
     }
 }
