@@ -208,7 +208,8 @@ final class Follower {
                         skippedOriginSet |= SiteSet.of(id.originSiteId());
                     } else {
                         missingPayloads.add(new MissingPayload(seqno, id));
-                        requestWindow.recordRequest(seqno, pool.getMeanPayloadBytes(id.originSiteId()));
+                        requestWindow.recordRequest(
+                                seqno, pool.getMeanPayloadBytes(id.originSiteId()), fetcher.getLastRoundTripNanos());
                     }
                 }
                 requestedSeqno = seqno++;

@@ -10,6 +10,7 @@ final class PayloadFetcher {
 
     private final LocalSite site;
     private final Peers peers;
+    private long lastRoundTripNanos;
 
     PayloadFetcher(LocalSite site, Peers peers) {
         this.site = site;
@@ -36,6 +37,9 @@ final class PayloadFetcher {
             originSet |= SiteSet.of(missing.id().originSiteId());
         }
         Peer nearest = peers.get(holderId);
+        if (nearest.relaySiteId != 0) {
+            nearest = peers.get(nearest.relaySiteId); // It passes on what it cannot answer.
+        }
         for (Peer peer : site.settings.relayPayloads() ? List.<Peer>of() : peers.getAll()) {
             boolean hearsOrigins = (originSet & ~(peer.report.heardSites() | SiteSet.of(peer.id))) == SiteSet.EMPTY;
             if (peer.canAck()
@@ -53,7 +57,13 @@ final class PayloadFetcher {
         return nearest;
     }
 
+    /** Returns {@link Peer#getRoundTripNanos} of the site that was asked last, or 0. */
+    long getLastRoundTripNanos() {
+        return lastRoundTripNanos;
+    }
+
     void sendRequest(List<MissingPayload> payloads, int siteId) {
+        lastRoundTripNanos = peers.get(siteId).getRoundTripNanos();
         site.requestedPayloadCount += payloads.size();
         peers.send(peers.get(siteId), Channel.CONTROL, new PayloadRequest(site.id, payloads));
     }

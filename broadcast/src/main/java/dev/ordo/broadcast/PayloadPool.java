@@ -38,6 +38,9 @@ final class PayloadPool {
         /** The end of the part of that gap that has been requested. A long gap takes several requests. */
         private long requestedEndCounter;
 
+        /** When that part was requested, or a payload of it last arrived. */
+        private long gapRequestNanos;
+
         /** The highest counter in an assignment: so far, at the last {@link #prune}, and at the one before. */
         private long orderedCounter;
 
@@ -79,6 +82,7 @@ final class PayloadPool {
             if (nowNanos < gapDeadlineNanos || nextCounter < requestedEndCounter) {
                 return List.of();
             }
+            gapRequestNanos = nowNanos;
             requestedEndCounter = Math.min(heldCounter, nextCounter + PayloadFetcher.MAX_REQUESTED_PAYLOADS);
             return LongStream.range(nextCounter, requestedEndCounter)
                     .mapToObj(counter -> new PayloadId(originSiteId, incarnation, counter))
@@ -145,6 +149,9 @@ final class PayloadPool {
         }
         if (queue.payloadsByCounter.putIfAbsent(payload.counter(), payload) != null) {
             return;
+        }
+        if (payload.counter() < queue.requestedEndCounter) {
+            queue.gapRequestNanos = site.getNowNanos();
         }
         if (payload.startsEpoch()) {
             queue.epochStartCounter = Math.max(queue.epochStartCounter, payload.counter());
@@ -217,8 +224,18 @@ final class PayloadPool {
         getQueue(originSiteId).epochStartCounter = firstCounter;
     }
 
-    /** Drops the payloads that are stable, and those of silent origins. */
+    /** Lets a gap be requested again if the request or a part of its answer is lost. A queue would explain the delay too. */
+    private void expireGapRequests() {
+        for (OriginQueue queue : queues) {
+            if (!site.hasLinkQueues() && !site.isRecent(queue.gapRequestNanos + site.getQueueAllowanceNanos())) {
+                queue.requestedEndCounter = 0;
+            }
+        }
+    }
+
+    /** Drops the payloads that are stable, those of silent origins, and unanswered requests. */
     void prune(OrderState stableState) {
+        expireGapRequests();
         for (OriginQueue queue : queues) {
             queue.overdueCounter = queue.sampledOrderedCounter;
             queue.sampledOrderedCounter = queue.orderedCounter;

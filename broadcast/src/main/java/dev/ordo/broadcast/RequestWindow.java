@@ -10,7 +10,7 @@ final class RequestWindow {
     private static final int MIN_WINDOW_BYTES = 8 << 10;
     private static final int GROWTH_FACTOR = 8;
 
-    private record Request(long seqno, long byteCount, long sentNanos) {}
+    private record Request(long seqno, long byteCount, long deadlineNanos) {}
 
     private final LocalSite site;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
@@ -26,8 +26,10 @@ final class RequestWindow {
         return requestedBytes >= windowBytes;
     }
 
-    void recordRequest(long seqno, long estimatedBytes) {
-        requests.addLast(new Request(seqno, estimatedBytes, site.getNowNanos()));
+    /** Records a request to a peer whose round trip without a queue is roundTripNanos, or 0 if that is unknown. */
+    void recordRequest(long seqno, long estimatedBytes, long roundTripNanos) {
+        long timeoutNanos = Math.max(site.failureTimeoutNanos / 4, roundTripNanos + site.failureTimeoutNanos / 8);
+        requests.addLast(new Request(seqno, estimatedBytes, site.getNowNanos() + timeoutNanos));
         requestedBytes += estimatedBytes;
     }
 
@@ -37,7 +39,7 @@ final class RequestWindow {
         while (!requests.isEmpty() && requests.getFirst().seqno() <= lastSeqno) {
             Request request = requests.removeFirst();
             requestedBytes -= request.byteCount();
-            if (site.getNanosSince(request.sentNanos()) < site.failureTimeoutNanos / 4) {
+            if (site.getNowNanos() < request.deadlineNanos()) {
                 windowBytes =
                         Math.min(windowBytes + GROWTH_FACTOR * request.byteCount(), site.settings.maxInFlightBytes());
                 growthNanos = site.getNowNanos();

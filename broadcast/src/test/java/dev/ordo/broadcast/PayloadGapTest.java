@@ -7,15 +7,33 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class PayloadGapTest {
-    @Test
-    void requestsEachPartOfLongGapOnce() {
-        PayloadPool pool =
-                new PayloadPool(new LocalSite(1, BroadcastSettings.DEFAULT, () -> 0, new SplittableRandom(1)));
-        OrderState state =
-                OrderState.createFounding(new Configuration(1, List.of(new Configuration.Site(2, true, ""))), 0);
+    private long nowNanos;
+    private final LocalSite site = new LocalSite(1, BroadcastSettings.DEFAULT, () -> nowNanos, new SplittableRandom(1));
+    private final PayloadPool pool = new PayloadPool(site);
+    private final OrderState state =
+            OrderState.createFounding(new Configuration(1, List.of(new Configuration.Site(2, true, ""))), 0);
+    private final PayloadPool.OriginQueue queue;
+
+    PayloadGapTest() {
         state.apply(new Entry(1, 0, 0, new Rejoin(2, 7)));
         pool.add(createPayload(PayloadFetcher.MAX_REQUESTED_PAYLOADS + 11), 2);
-        PayloadPool.OriginQueue queue = pool.getQueues().getFirst();
+        queue = pool.getQueues().getFirst();
+    }
+
+    @Test
+    void repeatsUnansweredRequestAfterFailureTimeout() {
+        List<Message.PayloadId> ids = queue.takeOverdueGap(state, site.getNowNanos(), 0);
+
+        for (int step = 1; step <= 4; step++) {
+            nowNanos += site.failureTimeoutNanos / 4;
+            site.advanceTime();
+            pool.prune(state);
+            assertThat(queue.takeOverdueGap(state, site.getNowNanos(), 0)).isEqualTo(step < 4 ? List.of() : ids);
+        }
+    }
+
+    @Test
+    void requestsEachPartOfLongGapOnce() {
 
         List<Message.PayloadId> firstIds = queue.takeOverdueGap(state, 0, 0);
         assertThat(queue.takeOverdueGap(state, 0, 0)).isEmpty();

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Full, partial, one-way and flapping partitions. Site 1 starts as the sequencer. */
 class PartitionScenarioTest {
@@ -236,8 +237,9 @@ class PartitionScenarioTest {
         });
     }
 
-    @Test
-    void electsThroughHubWhoseDiskIsStalled() {
+    @ParameterizedTest
+    @ValueSource(longs = {1500, P4_BOUND_MILLIS})
+    void electsThroughHubWhoseDiskIsStalled(long maxLatencyMillis) {
         Scenario scenario = Scenario.start(5);
         scenario.cluster.getSite(5).diskStalledUntilNanos = scenario.loop.getNowNanos() + 60 * SECOND;
         scenario.loop.runFor(2 * SECOND);
@@ -246,7 +248,7 @@ class PartitionScenarioTest {
             scenario.cluster.crash(1, 0);
         };
         assertThat(scenario.measureWorstLatencyMillis(fault, 5 * SECOND, 2, 3, 4))
-                .isLessThan(P4_BOUND_MILLIS);
+                .isLessThan(maxLatencyMillis);
     }
 
     @ParameterizedTest
