@@ -105,6 +105,20 @@ class SlowLinkScenarioTest {
     }
 
     @Test
+    void refusesBeforeTheQueueOfAConnectionPoolExceedsTheBound() {
+        SeedRunner.runSeeds(2, seed -> {
+            SlowLinkScenario scenario =
+                    new SlowLinkScenario(seed, 5, seed % 2 == 0 ? Bottleneck.UPLINK : Bottleneck.LINK);
+            scenario.application.startLoad(1, 10);
+            scenario.application.addPooledLoad(200, 2600, 48);
+            scenario.runFor(3 * SECOND);
+            scenario.runWithCap(3, 8);
+
+            scenario.assertOnlyOverloadErrors();
+        });
+    }
+
+    @Test
     void refusesNothingOfAnExhaustedPoolOnLinksThatHaveOnlyBecomeLonger() {
         SlowLinkScenario scenario = new SlowLinkScenario(1, 3, Bottleneck.UPLINK);
         scenario.application.startLoad(1, 10);

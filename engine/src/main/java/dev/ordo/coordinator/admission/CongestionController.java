@@ -183,7 +183,9 @@ final class CongestionController {
         boolean hasHiddenBacklog = linksLimitClients && responseDelayNanos > SATURATION_NANOS;
         isSaturated = hasHiddenBacklog || delayNanos > (isOverloaded() ? SATURATION_NANOS / 2 : SATURATION_NANOS);
         if (hasHiddenBacklog) {
-            overload.handleHiddenBacklog(elapsedNanos);
+            // By Little's law, the delay takes this fraction of a pool's throughput.
+            double lostFraction = (double) responseDelayNanos / (links.getBaseLatencyNanos() + responseDelayNanos);
+            overload.handleHiddenBacklog(lostFraction * elapsedNanos);
         }
         long lagNanos = hasCongestedLinks ? queueDelayNanos : (long) (sample.applyDelayNanos() * LAG_WEIGHT);
         long backlogNanos = sample.hasManyClients() ? sample.backlogWaitNanos() + Math.max(delayNanos, lagNanos) : 0;

@@ -19,6 +19,9 @@ final class OverloadDetector {
     /** This much saturation within one congestion is an overload, even if its queue is short or empties for moments. */
     private static final long MAX_SATURATED_NANOS = 80 * TARGET_DELAY_NANOS;
 
+    /** A possible wait of this much in the clients' pools is an overload by itself. */
+    private static final long MAX_HIDDEN_WAIT_NANOS = 10 * TARGET_DELAY_NANOS;
+
     /** Time counts only while updates keep completing. Before a view change, a few ever later ones still do. */
     private static final long MAX_INTERVAL_NANOS = CongestionController.SAMPLE_INTERVAL_NANOS * 3 / 2;
 
@@ -90,9 +93,9 @@ final class OverloadDetector {
         }
     }
 
-    /** Counts elapsedNanos of saturation twice, because a backlog of unknown size may be growing at the clients. */
-    void handleHiddenBacklog(long elapsedNanos) {
-        saturatedNanos += elapsedNanos;
+    /** Notes that the wait in the clients' pools, which the site cannot measure, may have grown by up to growthNanos. */
+    void handleHiddenBacklog(double growthNanos) {
+        saturatedNanos += (long) (growthNanos / MAX_HIDDEN_WAIT_NANOS * MAX_SATURATED_NANOS);
     }
 
     void endOverload() {
