@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** SKIP LOCKED, turns and admission control, under sustained load in virtual time. */
 class ContentionTest {
@@ -201,8 +203,9 @@ class ContentionTest {
         assertThat(IntStream.of(results.commitCounts).sum()).isGreaterThan(2000 * 12 * 3 / 4);
     }
 
-    @Test
-    void givesASlightlySlowerSiteItsShareDuringOverload() {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void givesASlightlySlowerSiteItsShareDuringOverload(int shareDivisor) {
         cluster.getSites().forEach(site -> site.applyNanosPerMessage = site.id == 3 ? 550_000 : 500_000);
         offerUpdates(2, Duration.ofSeconds(6));
 
@@ -211,7 +214,7 @@ class ContentionTest {
         int totalCount = IntStream.of(results.commitCounts).sum();
         assertThat(cluster.getSite(3).engine.getStatistics().cutOffRefusalCount())
                 .isZero();
-        assertThat(results.commitCounts[2]).isGreaterThan(totalCount / 6);
+        assertThat(results.commitCounts[2]).isGreaterThan(totalCount / shareDivisor);
         assertThat(totalCount).isGreaterThan(2000 * 12 * 85 / 100);
     }
 

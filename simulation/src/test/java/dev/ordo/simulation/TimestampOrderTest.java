@@ -2,6 +2,7 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.broadcast.BroadcastSettings;
@@ -36,6 +37,20 @@ class TimestampOrderTest {
             assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, siteId))
                     .isBetween(expectedMillis - 2, expectedMillis + 6);
         }
+    }
+
+    /** The bounds are those of a timestamp order in which every site stamps its own payloads. */
+    @Test
+    void commitsInTwoOneWayDelays() {
+        long[] networkLatencyMillis = {106, 110, 114, 106, 111, 114, 107, 106, 106};
+        Scenario scenario = startScenario();
+        assertStillFails("latencyMillis", () -> {
+            for (int siteId = 1; siteId <= 9; siteId++) {
+                assertThat(scenario.measureWorstLatencyMillis(() -> {}, 300 * MILLISECOND, siteId))
+                        .as("latencyMillis at siteId=%d", siteId)
+                        .isLessThanOrEqualTo(networkLatencyMillis[siteId - 1] + 6);
+            }
+        });
     }
 
     @ParameterizedTest
