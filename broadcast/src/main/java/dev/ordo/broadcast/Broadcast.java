@@ -320,6 +320,7 @@ public final class Broadcast {
                 peers.hearsWorkingMajority(),
                 disk.isStalled(),
                 site.linkCongestion.isSaturated(),
+                site.isRerouting,
                 log.getConfiguration(),
                 log.getLastSeqno(),
                 disk.getDurableSeqno(),
@@ -413,6 +414,10 @@ public final class Broadcast {
     private void runTimers() {
         site.linkCongestion = LinkCongestion.measureLinks(site, peers, log.getVoterSet());
         boolean hasRouteChanged = peers.updateRoutes();
+        site.isRerouting = peers.isRerouting();
+        if (site.isRerouting) {
+            site.queueDelay.ignoreSentPayloads(site.getNowNanos());
+        }
         pool.prune(log.getStableState());
         rejoining.runTimers(delivery.awaitsState());
         election.runTimers(heartbeats.isEligible(), placement.getAdvertisedCostMillis());

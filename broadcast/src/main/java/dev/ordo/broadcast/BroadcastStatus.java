@@ -9,6 +9,7 @@ import java.util.List;
  * @param hasMajority whether this site exchanges messages with a majority of the voters, itself included
  * @param hearsWorkingMajority whether a peer, which may not hear this site, reports a sequencer with a majority
  * @param hasSaturatedLinks whether heartbeats show a standing queue on the links to every majority
+ * @param isRerouting whether a link has just failed over to a relay, so that delays stem from lost frames
  * @param configuration the latest configuration in the log
  * @param clusterStableSeqno the highest seqno that this site or a connected peer knows to be stable
  * @param pendingBytes the size of this site's submissions that are not yet stable
@@ -23,6 +24,7 @@ public record BroadcastStatus(
         boolean hearsWorkingMajority,
         boolean isDiskStalled,
         boolean hasSaturatedLinks,
+        boolean isRerouting,
         Configuration configuration,
         long lastSeqno,
         long durableSeqno,

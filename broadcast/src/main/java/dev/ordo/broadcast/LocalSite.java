@@ -17,6 +17,9 @@ final class LocalSite {
 
     LinkCongestion linkCongestion = LinkCongestion.NONE;
 
+    /** The last result of {@link Peers#isRerouting}. */
+    boolean isRerouting;
+
     long viewChangeCount;
     long resubmittedPayloadCount;
     long requestedPayloadCount;

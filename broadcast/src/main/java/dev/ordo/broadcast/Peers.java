@@ -15,6 +15,9 @@ final class Peers {
     /** A link that fails twice within this many failure timeouts is avoided for as long. */
     private static final int FLAPPING_TIMEOUTS = 10;
 
+    /** The frames that a failed link has lost are repaired within this many failure timeouts. */
+    private static final int REROUTING_TIMEOUTS = 2;
+
     private final LocalSite site;
     private final Network network;
     private final long linkTimeoutNanos;
@@ -62,6 +65,17 @@ final class Peers {
     /** Returns whether a live peer reports a sequencer with a majority. Frames need not reach that peer. */
     boolean hearsWorkingMajority() {
         return select(peer -> peer.isAlive() && peer.getStanding().seesProgress()) != SiteSet.EMPTY;
+    }
+
+    /** Returns whether a silent link without a queue has just failed over to a relay. Delays then stem from lost frames, and not from the load. */
+    boolean isRerouting() {
+        return !site.hasLinkQueues()
+                && select(peer -> peer.relaySiteId != 0
+                                && peer.isAlive()
+                                && site.getNanosSince(peer.heardDirectlyNanos) >= linkTimeoutNanos
+                                && site.getNanosSince(peer.linkFailureNanos)
+                                        < REROUTING_TIMEOUTS * site.failureTimeoutNanos)
+                        != SiteSet.EMPTY;
     }
 
     long getHeardSites() {

@@ -29,8 +29,13 @@ final class QueueDelay {
 
     /** Lets the minimum rise, and ignores the payloads that were sent so far, because the sequencer has changed. */
     void resetBase(long nowNanos) {
-        resetNanos = nowNanos;
         baseLatencyNanos = Math.min(baseLatencyNanos, Long.MAX_VALUE / 2) + sampleNanos;
+        ignoreSentPayloads(nowNanos);
+    }
+
+    /** Takes no sample from the payloads that were sent before nowNanos. */
+    void ignoreSentPayloads(long nowNanos) {
+        resetNanos = nowNanos;
         sampleMinimumNanos = Long.MAX_VALUE;
     }
 

@@ -32,6 +32,11 @@ public interface Cluster {
         return false;
     }
 
+    /** Returns whether a link has just failed over to a relay, so that the latency of payloads says nothing about the load. */
+    default boolean isRerouting() {
+        return false;
+    }
+
     /** Returns false from this site's start until it keeps pace with the order. */
     default boolean hasCaughtUp() {
         return true;

@@ -110,6 +110,11 @@ final class SiteCluster implements Cluster, RecoveryHost {
     }
 
     @Override
+    public boolean isRerouting() {
+        return protocolThread.getStatus().isRerouting();
+    }
+
+    @Override
     public boolean hasSaturatedLinks() {
         return protocolThread.getStatus().hasSaturatedLinks();
     }

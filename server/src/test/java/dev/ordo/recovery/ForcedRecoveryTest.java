@@ -52,6 +52,7 @@ class ForcedRecoveryTest implements RecoveryHost {
                 1,
                 0,
                 false,
+                false,
                 hearsWorkingMajority,
                 false,
                 false,

@@ -336,6 +336,7 @@ class StateTransferTest {
                     true,
                     false,
                     false,
+                    false,
                     CONFIGURATION,
                     0,
                     0,

@@ -128,6 +128,11 @@ final class EngineReplica implements Application.Replica, Cluster, Scheduler {
     }
 
     @Override
+    public boolean isRerouting() {
+        return process.getStatus().isRerouting();
+    }
+
+    @Override
     public boolean hasSaturatedLinks() {
         return process.getStatus().hasSaturatedLinks();
     }

@@ -103,6 +103,10 @@ public final class Submitter {
     private long maxInFlightBytes;
     private long completedBytes;
     private int completedCount;
+    private long sampledLatencyNanos = Long.MAX_VALUE;
+
+    /** When {@link Cluster#isRerouting} was last seen to hold. */
+    private long reroutingNanos;
 
     /** initialInFlightBytes is the {@link InFlightLimit} while the capacity is unknown. */
     public Submitter(
@@ -118,6 +122,7 @@ public final class Submitter {
         this.timeouts = timeouts;
         this.batchIntervalNanos = batchIntervalNanos;
         this.nextBatchId = firstBatchId;
+        this.reroutingNanos = scheduler.getNanoTime();
         this.lastFlushNanos = scheduler.getNanoTime() - batchIntervalNanos;
     }
 
@@ -227,6 +232,7 @@ public final class Submitter {
 
     /** Reports the submissions that have passed their deadline, and stops their resubmission. */
     public void expireSubmissions(long nowNanos) {
+        trackRerouting();
         long minNanos = timeouts.minSubmissionNanos();
         // A message that would probably time out in flight gets a definite answer instead.
         long requiredNanos = Math.max(
@@ -317,7 +323,7 @@ public final class Submitter {
     private void updateInFlightLimit(long nowNanos) {
         Batch oldest = pendingBatches.peek();
         inFlightLimit.updateLimit(
-                oldest == null ? 0 : nowNanos - oldest.sentNanos(),
+                oldest == null || isRerouted(oldest) ? 0 : nowNanos - oldest.sentNanos(),
                 getInFlightBytes(),
                 !transactionQueue.isEmpty() || !bulkQueue.isEmpty(),
                 nowNanos);
@@ -363,14 +369,27 @@ public final class Submitter {
     }
 
     private void recordLatency(Batch batch) {
+        trackRerouting();
         long latencyNanos = scheduler.getNanoTime() - batch.sentNanos();
         long byteCount = batch.transactionBytes() + batch.bulkBytes();
         inFlightLimit.recordCompletion(byteCount, batch.inFlightBytes(), getInFlightBytes(), latencyNanos);
-        minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+        // As in Karn's algorithm, a batch that may have waited for lost frames does not raise the sampled latency.
+        sampledLatencyNanos = isRerouted(batch) ? Math.min(sampledLatencyNanos, latencyNanos) : latencyNanos;
+        minLatencyNanos = Math.min(minLatencyNanos, sampledLatencyNanos);
         maxWaitNanos = Math.max(maxWaitNanos, batch.waitNanos());
         maxInFlightBytes = Math.max(maxInFlightBytes, batch.inFlightBytes());
         completedBytes += byteCount;
         completedCount += batch.submissions().size();
+    }
+
+    private boolean isRerouted(Batch batch) {
+        return batch.sentNanos() - reroutingNanos < 0;
+    }
+
+    private void trackRerouting() {
+        if (cluster.isRerouting()) {
+            reroutingNanos = scheduler.getNanoTime();
+        }
     }
 
     private void rejectMatching(SendQueue queue, long minWaitNanos, Predicate<Submission> condition, long nowNanos) {
