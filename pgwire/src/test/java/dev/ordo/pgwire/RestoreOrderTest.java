@@ -28,6 +28,20 @@ class RestoreOrderTest extends ServerFixture {
     }
 
     @Test
+    void triggerFromBeforeAGeneratedColumnIsRestored() throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+                CREATE TRIGGER touch BEFORE UPDATE ON seats FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION keep_row();
+                ALTER TABLE seats ADD coach int GENERATED ALWAYS AS (id / 100) STORED;
+                SELECT set_config('search_path', '', false)""");
+        String definition = client.queryRows("SELECT pg_get_triggerdef(oid) FROM pg_trigger")
+                .getFirst();
+        client.queryRows("DROP TRIGGER touch ON public.seats");
+
+        assertThat(client.query(definition)).contains("C:CREATE TRIGGER");
+    }
+
+    @Test
     void dumpedDefinitionsNameTheirSchemas() throws IOException {
         client.queryRows("""
                 CREATE SEQUENCE numbers;

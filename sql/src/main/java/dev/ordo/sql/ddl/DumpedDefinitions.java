@@ -60,11 +60,13 @@ public final class DumpedDefinitions {
         }
     }
 
-    /** Returns whether an unqualified name in tree may denote a routine or a row type. */
+    /** Returns whether an unqualified name in tree may denote a routine, a row type or the sequence of setval. */
     private static boolean needsBinding(Object tree, Catalog catalog, List<String> searchPath) {
         return SyntaxTrees.findAll(tree, Expression.FunctionCall.class).stream()
                         .anyMatch(call -> call.name().schema() == null
-                                && !catalog.getRoutines(call.name(), searchPath).isEmpty())
+                                && (call.name().name().equals("setval")
+                                        || !catalog.getRoutines(call.name(), searchPath)
+                                                .isEmpty()))
                 || SyntaxTrees.findAll(tree, TypeName.class).stream()
                         .anyMatch(
                                 type -> type.name().schema() == null && catalog.findRowType(type, searchPath) != null);

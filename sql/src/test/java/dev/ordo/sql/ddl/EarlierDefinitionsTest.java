@@ -222,6 +222,16 @@ class EarlierDefinitionsTest {
     }
 
     @Test
+    void dumpQualifiesTheSequenceOfSetval() {
+        database.executeScript("CREATE SEQUENCE numbers; CREATE VIEW restart AS SELECT 1::bigint");
+        editObject(View.class, view -> view.withQueryText("SELECT setval('numbers', 5)"));
+
+        Catalog catalog = database.getEngine().qualifyDefinitions(database.getTransaction(), database);
+
+        assertThat(catalog.getObjects(View.class).getFirst().queryText()).contains("'public.numbers'");
+    }
+
+    @Test
     void dumpQualifiesRowTypesSequencesAndOverloadsOfBuiltInFunctions() {
         database.executeScript("""
                 CREATE FUNCTION round(float8, int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT 1';
