@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.session.replication.RelationEncoder;
 import dev.ordo.session.replication.ReplicationCommand;
@@ -83,6 +84,9 @@ public final class ChangeSender {
     private final Set<Integer> redefinedTableOids = new HashSet<>();
 
     private final Set<Integer> rekeyedTableOids = new HashSet<>();
+
+    /** The tables that are sent without their generated key columns. */
+    private Set<Integer> omittingTableOids = Set.of();
 
     private ByteWriter message = new ByteWriter();
 
@@ -224,6 +228,9 @@ public final class ChangeSender {
                 Cursor parts = StreamLog.scanParts(snapshot, readPosition)) {
             checkCatalog(snapshot);
             lease.readSlot(snapshot);
+            Set<Integer> currentOids = SlotTable.read(snapshot).getOmittingTableOids(command.slotName());
+            Sets.symmetricDifference(omittingTableOids, currentOids).forEach(this::forgetDefinition);
+            omittingTableOids = currentOids;
             long batchEndPosition = readPosition + MAX_BATCH_BYTES;
             while (!context.writer.isFull() && readPosition < batchEndPosition) {
                 if (!parts.next()) {
@@ -408,6 +415,7 @@ public final class ChangeSender {
                             snapshot, slots.loadCatalog(snapshot), command.publicationNames(), transactionStart),
                     command.isBinary(),
                     rekeyedTableOids.contains(tableOid),
+                    !omittingTableOids.contains(tableOid),
                     block.valueContext);
             encodersByOid.put(tableOid, encoder);
             cachedLabelCount += encoder.countEnumLabels();

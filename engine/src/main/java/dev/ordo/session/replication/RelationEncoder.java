@@ -52,6 +52,7 @@ public final class RelationEncoder {
             List<String> publicationNames,
             boolean isBinary,
             boolean sendsWholeOldRows,
+            boolean sendsGeneratedKey,
             ValueContext context) {
         this.published = published;
         this.table = published.table();
@@ -78,7 +79,8 @@ public final class RelationEncoder {
         }
         this.sentColumnIndexes = IntStream.range(0, columns.size())
                 .filter(index -> columns.get(index).generation() == null
-                        || keyIds.contains(columns.get(index).id()))
+                        || (sendsGeneratedKey
+                                && keyIds.contains(columns.get(index).id())))
                 .toArray();
     }
 
