@@ -65,6 +65,9 @@ class ParallelRestoreTest extends ServerFixture {
                         "pg_constraint|pg_class|tickets|a",
                         "pg_trigger|pg_class|tickets|a",
                         "pg_publication_rel|pg_class|tickets|a",
+                        "pg_publication_rel|pg_publication|%s|a"
+                                .formatted(client.queryRows("SELECT oid FROM pg_publication")
+                                        .getFirst()),
                         "pg_constraint|pg_class|seats|a",
                         "pg_constraint|pg_class|seats_pkey|n",
                         "pg_class|pg_constraint|seats_pkey|i");

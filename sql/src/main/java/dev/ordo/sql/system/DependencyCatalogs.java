@@ -153,12 +153,14 @@ final class DependencyCatalogs {
                         dependencies.add(new Dependency(SystemOids.PG_TRIGGER, trigger.oid(), table.oid(), 0, 'a')));
         for (Publication publication : Publication.listByTable(catalog, table.oid())) {
             if (!publication.hasAllTables()) {
-                dependencies.add(new Dependency(
-                        SystemOids.PG_PUBLICATION_REL,
-                        PublicationCatalogs.getMemberOid(publication, table),
-                        table.oid(),
-                        0,
-                        'a'));
+                for (int referencedOid : List.of(table.oid(), publication.oid())) {
+                    dependencies.add(new Dependency(
+                            SystemOids.PG_PUBLICATION_REL,
+                            PublicationCatalogs.getMemberOid(publication, table),
+                            referencedOid,
+                            0,
+                            'a'));
+                }
             }
         }
     }
