@@ -73,6 +73,9 @@ public final class Backup {
             Path store = directory.resolve(STORE_DIRECTORY);
             creator.createStore(store);
             Backup backup = new Backup(directory, describeStore(store));
+            if (backup.manifest.seqno() == 0) {
+                throw new IOException("the site has no rows yet; back up another site");
+            }
             backup.verifyFiles(threadCount);
             backup.writeManifest();
             return backup;

@@ -13,6 +13,7 @@ import dev.ordo.sql.catalog.CatalogStore;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.ReadMode;
+import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.StoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +58,17 @@ class OfflineSiteTest {
     @AfterEach
     void stopSites() throws IOException {
         sites.close();
+    }
+
+    @Test
+    void refusesABackupOfAStoreWithoutRows(@TempDir Path parent) {
+        assertThatThrownBy(() -> Backup.create(
+                        parent.resolve("backup"),
+                        1,
+                        store -> RocksStore.open(store, StoreFiles.OFFLINE_OPTIONS)
+                                .close()))
+                .hasMessageContaining("has no rows");
+        assertThat(parent).isEmptyDirectory();
     }
 
     @Test

@@ -28,9 +28,9 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     private static final String AUTOMATIC = "auto";
 
     public static final Setting<String> DATA_DIRECTORY = define(
-            "data.directory", "data", "The log and the rows. A relative path starts at this file.", text -> text);
-    public static final Setting<String> TLS_DIRECTORY =
-            define("tls.directory", "tls", "Holds ca.crt, site.crt, site.key and monitor.password.", text -> text);
+            "data.directory", "data", "The log and the rows. A relative path starts at this file.", Setting::parsePath);
+    public static final Setting<String> TLS_DIRECTORY = define(
+            "tls.directory", "tls", "Holds ca.crt, site.crt, site.key and monitor.password.", Setting::parsePath);
     public static final Setting<Optional<String>> CLIENT_LISTEN_ADDRESS = define(
             "client.listen_address",
             AUTOMATIC,
@@ -102,12 +102,15 @@ public record Setting<T>(String key, String defaultText, String description, Fun
             "The most that this site sends per second to a site that copies its rows.",
             text -> parseSize(text, 1L << 20));
     public static final Setting<String> BACKUP_DIRECTORY = define(
-            "backup.directory", "backups", "Receives backups. A relative path starts at this file.", text -> text);
+            "backup.directory",
+            "backups",
+            "Receives backups. A relative path starts at this file.",
+            Setting::parsePath);
     public static final Setting<Optional<String>> ARCHIVE_DIRECTORY = define(
             "archive.directory",
             "none",
             "Receives every entry that this site applies, for point-in-time recovery. A relative path starts at this file.",
-            text -> text.equals("none") ? Optional.empty() : Optional.of(text));
+            text -> text.equals("none") ? Optional.empty() : Optional.of(parsePath(text)));
     public static final Setting<Duration> DRAIN_TIMEOUT = define(
             "shutdown.drain_timeout",
             "10s",
@@ -183,6 +186,14 @@ public record Setting<T>(String key, String defaultText, String description, Fun
 
     private static <T> Function<String, Optional<T>> allowAutomatic(Function<String, T> parser) {
         return text -> text.equals(AUTOMATIC) ? Optional.empty() : Optional.of(parser.apply(text));
+    }
+
+    private static String parsePath(String text) {
+        if (text.startsWith("'") || text.startsWith("\"")) {
+            throw new IllegalArgumentException(
+                    "a path without quotes. If this site has already run with them, its files are in ./" + text);
+        }
+        return text;
     }
 
     static int parseInteger(String text, int minimum, int maximum) {

@@ -49,6 +49,7 @@ class SiteConfigurationTest {
             engine.early_abort = yes | expected true or false
             broadcast.failure_timeout = 400 | for 'broadcast.failure_timeout': expected a duration
             peer.proxy = host:99999 | for 'peer.proxy'
+            archive.directory = '/mnt/archive' | expected a path without quotes
             site.id = 1 | duplicate key 'site.id'
             log.retention | expected 'key = value', found 'log.retention'
             site.3 = east, 10.0.0.3 | site 3: expected 'name, host,
