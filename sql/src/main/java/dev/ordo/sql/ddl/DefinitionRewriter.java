@@ -93,6 +93,11 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
         }
         if (literal.type().kind() == TypeKind.OBJECT_ID) {
             long oid = (Long) literal.value();
+            if (literal.type().isSameAs(Types.REGPROCEDURE)
+                    && catalog.findObject((int) oid) instanceof Routine routine
+                    && routine.getInputTypes().contains(Types.RECORD)) {
+                return null; // Its printed name has record in place of a row type, and cannot be parsed.
+            }
             SqlType named = catalog.findType((int) oid);
             boolean isUserDefined =
                     catalog.findObject(named != null ? named.scalarType().oid() : (int) oid) != null;

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * privileges of whoever uses them. Such a text is rewritten to denote what it did. If that fails, the statement is refused.
  */
 final class StoredDefinitionGuard {
+    /** Stands for the earlier statement whose cascade a change completes. */
+    private static final DdlStatement EARLIER_DROP = new DdlStatement.Drop(List.of(), false, true);
+
     private final DdlContext context;
     private final Catalog oldCatalog;
 
@@ -172,7 +175,7 @@ final class StoredDefinitionGuard {
             if (((Routine) owner).bodyStatus() != Routine.BodyStatus.CASCADED) {
                 throw createRefusal(owner);
             }
-            dropOwner(statement, owner, false);
+            dropOwner(EARLIER_DROP, owner);
             return;
         }
         // Only its owner may give a meaning to a definition that had none.
@@ -203,9 +206,11 @@ final class StoredDefinitionGuard {
                     ? null
                     : NameRewriter.createForRenames(oldCatalog, catalog).rewriteStatement(explicitText);
         }
-        boolean cascades = statement instanceof DdlStatement.Drop drop && drop.cascade();
+        boolean cascades = statement instanceof DdlStatement.Drop drop
+                ? drop.cascade()
+                : definition.isStatement() && cascadesFromColumn(statement);
         if (text == null && cascades) {
-            dropOwner(statement, owner, true);
+            dropOwner(statement, owner);
             return;
         }
         if (text == null) {
@@ -215,15 +220,23 @@ final class StoredDefinitionGuard {
         if (definition.isStatement()
                 && actual == null
                 && context.execution.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+
             rewritten = ((Routine) rewritten).withBodyStatus(cascades ? Routine.BodyStatus.CASCADED : null);
         }
         context.editor.put(rewritten);
     }
 
-    private void dropOwner(DdlStatement statement, SchemaObject owner, boolean cascade) {
+    private static boolean cascadesFromColumn(DdlStatement statement) {
+        return statement instanceof DdlStatement.AlterTable alter
+                && alter.actions().stream()
+                        .anyMatch(action -> action instanceof AlterTableAction.DropColumn drop && drop.cascade());
+    }
+
+    private void dropOwner(DdlStatement statement, SchemaObject owner) {
         StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
         context.sendNotice("drop cascades to " + AccessControl.describeKind(owner) + " " + owner.name());
-        new DropCommands(context, cascade).dropObject(owner);
+        // A rename must not drop a column or an index that uses the routine.
+        new DropCommands(context, !statement.equals(EARLIER_DROP)).dropObject(owner);
         guard.preserveDefinitions(statement);
     }
 

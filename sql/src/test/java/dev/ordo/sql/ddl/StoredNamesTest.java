@@ -36,12 +36,31 @@ class StoredNamesTest {
         assertThat(database.query("SELECT name::text FROM names").getFirst()).startsWith("tariff");
     }
 
-    @Test
-    void bodyThatACascadeHasLeftDoesNotPreventARename() {
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE trips", "ALTER TABLE trips DROP id"})
+    void bodyThatACascadeHasLeftDoesNotPreventARename(String drop) {
         database.executeScript("""
                 CREATE TABLE trips (id int); CREATE TABLE bookings (id int);
                 CREATE PROCEDURE cancel(id int) BEGIN ATOMIC DELETE FROM bookings WHERE id IN (SELECT id FROM trips); END;
-                DROP TABLE trips CASCADE; ALTER TABLE bookings RENAME id TO booking_id""");
+                %s CASCADE; ALTER TABLE bookings RENAME id TO booking_id""".formatted(drop));
         assertThat(database.query("SELECT proname FROM pg_proc")).isEmpty();
+    }
+
+    @Test
+    void callerOfSuchABodyDoesNotPreventTheRenameEither() {
+        database.executeScript("""
+                CREATE TABLE trips (id int); CREATE TABLE bookings (id int);
+                CREATE FUNCTION get_id() RETURNS int RETURN (SELECT bookings.id FROM bookings, trips);
+                CREATE FUNCTION get_next_id() RETURNS int RETURN get_id() + 1;
+                DROP TABLE trips CASCADE; ALTER TABLE bookings RENAME id TO booking_id""");
+        assertThat(database.query("SELECT proname FROM pg_proc")).doesNotContain("get_id");
+    }
+
+    @Test
+    void viewNamesARoutineWithARowTypeParameter() {
+        database.executeScript("""
+                CREATE TABLE trips (id int); CREATE FUNCTION get_id(trips) RETURNS int RETURN 1;
+                CREATE VIEW names AS SELECT 'get_id(trips)'::regprocedure::oid::regproc AS name""");
+        assertThat(database.query("SELECT name FROM names")).containsExactly("get_id");
     }
 }
