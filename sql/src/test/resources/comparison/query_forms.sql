@@ -53,3 +53,5 @@ SELECT regexp_substr('a', 'a', 0)
 SELECT substring('aabb' SIMILAR 'a*#"%#"b*' ESCAPE '#'), substring('abc' FROM '%#"b%' FOR '#'), substring('abc' FROM 'a_' FOR '#')
 SELECT row_to_json(ROW(1, ARRAY[2, 3]), true), array_to_json(ARRAY[1, 2], true)
 SELECT * FROM json_populate_recordset(NULL::record, '[{"a": 1}, {}]') AS r(a int)
+CREATE TYPE fare_class AS ENUM ('first')
+SELECT '_fare_class'::regtype::text, '"pg_catalog"."_int4"'::regtype::text, to_regtype('_missing')::text

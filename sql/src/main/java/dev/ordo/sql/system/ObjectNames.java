@@ -2,6 +2,7 @@ package dev.ordo.sql.system;
 
 import dev.ordo.sql.ast.ObjectName;
 import dev.ordo.sql.ast.QualifiedName;
+import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogObject;
 import dev.ordo.sql.catalog.EnumDefinition;
@@ -57,7 +58,7 @@ public final class ObjectNames {
     @Nullable
     Integer findOid(SqlType regType, String text) {
         if (regType.isSameAs(Types.REGTYPE)) {
-            SqlType type = catalog.findType(Parser.parseTypeName(text), searchPath);
+            SqlType type = findType(Parser.parseTypeName(text));
             return type == null ? null : type.oid();
         }
         if (regType.isSameAs(Types.REGPROCEDURE)) {
@@ -70,6 +71,18 @@ public final class ObjectNames {
             case "regrole" -> getOid(catalog.findRole(name.name()));
             default -> findRoutineOid(new ObjectName(ObjectName.Kind.FUNCTION, name));
         };
+    }
+
+    /** Also finds an array type by its name in pg_type, which is that of its element after an underscore. */
+    private @Nullable SqlType findType(TypeName typeName) {
+        SqlType type = catalog.findType(typeName, searchPath);
+        QualifiedName name = typeName.name();
+        return type != null || typeName.isArray() || !name.name().startsWith("_")
+                ? type
+                : catalog.findType(
+                        new TypeName(
+                                new QualifiedName(name.schema(), name.name().substring(1)), List.of(), true),
+                        searchPath);
     }
 
     private @Nullable Integer findRoutineOid(ObjectName name) {
