@@ -31,6 +31,7 @@ import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.SessionEffects.Notice;
 import dev.ordo.statemachine.StatementDefinition;
+import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.BlockReads;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
@@ -462,6 +463,17 @@ final class OriginContext implements ExecutionContext {
         return capture(CapturedValues.RANDOM_BITS, connection.site.nextRandomLong());
     }
 
+    /** Returns the latest position before which the transaction sees every commit, so that a consumer can stream the rest. */
+    long readStreamPosition() {
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.tryMoveSnapshot(ReadMode.BLOCKING);
+        }
+        Snapshot snapshot = findSnapshot();
+        return snapshot != null
+                ? StreamLog.readEndPosition(snapshot)
+                : new ReplicationSlots(connection.site, connection.client).readEndPosition();
+    }
+
     /** Returns a number that no other transaction of the cluster gets. */
     long getTransactionId() {
         transactionId = transactionId != 0 ? transactionId : connection.site.rowIds.nextId();
@@ -553,11 +565,15 @@ final class OriginContext implements ExecutionContext {
         }
     }
 
-    @Override
-    public @Nullable CommittedState openCommittedState() {
-        Snapshot snapshot = transaction instanceof RecordingTransaction recording
+    private @Nullable Snapshot findSnapshot() {
+        return transaction instanceof RecordingTransaction recording
                 ? recording.getSnapshot()
                 : transaction instanceof BufferedTransaction buffered ? buffered.findStoredSnapshot() : null;
+    }
+
+    @Override
+    public @Nullable CommittedState openCommittedState() {
+        Snapshot snapshot = findSnapshot();
         ReadMode mode = isNonBlocking ? ReadMode.NON_BLOCKING : ReadMode.BLOCKING;
         return snapshot == null
                 ? null

@@ -38,7 +38,7 @@ final class SiteFunctions {
 
     /** The body of a function that needs the calling transaction. */
     @FunctionalInterface
-    private interface TransactionBody {
+    interface TransactionBody {
         @Nullable
         Object call(Object[] arguments, OriginContext context);
     }
@@ -206,7 +206,7 @@ final class SiteFunctions {
         register(signature, (arguments, context) -> body.call(arguments, context.getConnection()));
     }
 
-    private void register(SiteObjects.Function signature, TransactionBody body) {
+    void register(SiteObjects.Function signature, TransactionBody body) {
         signatures.add(signature);
         bodiesByName.put(signature.name(), body);
     }

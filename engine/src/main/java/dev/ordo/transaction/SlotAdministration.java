@@ -63,11 +63,9 @@ final class SlotAdministration {
                 (arguments, connection) -> List.of(
                         arguments[0], openSlots(connection).advanceSlot((String) arguments[0], (Long) arguments[1])));
         for (String name : List.of("pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_last_wal_receive_lsn")) {
-            functions.add(
-                    name,
-                    List.of(),
-                    Types.PG_LSN,
-                    (_, connection) -> openSlots(connection).readEndPosition());
+            functions.register(
+                    new SiteObjects.Function(name, List.of(), Types.PG_LSN, false),
+                    (_, context) -> context.readStreamPosition());
         }
         functions.add(
                 new SiteObjects.Function("ordo_set_stream_retention", List.of(Types.INT8), Types.VOID, true),
