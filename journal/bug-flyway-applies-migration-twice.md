@@ -8,8 +8,8 @@ Symptom: Flyway polls `pg_try_advisory_xact_lock` in one transaction, commits th
 
 Cause: the DDL makes the origin execute the transaction again. The refused poll then succeeded, because the session held the lock, and the changed result aborted it.
 
-Fix: a refusal is an input of the second execution, as it already was of replay.
+Fix: a refusal is an input of the second execution, as it already was of replay. Under `group=true`, 100 pending migrations failed alike, because the transaction exceeded 256 statements; a reader of the catalog now keeps 8,192 for re-execution.
 
 Failed attempts: none. Cost: none.
 
-Test: `ReexecutionTest.refusedLockStaysRefused`.
+Tests: `ReexecutionTest.refusedLockStaysRefused` and `catalogReaderWithManyStatementsSurvivesDdl`.

@@ -45,6 +45,7 @@ final class Committer {
             new PublishedWrites(connection, transaction).prepareWrites();
         }
         transaction.endTrailingStep();
+        transaction.limitReplayedSteps();
         ReadSetCheck readSetCheck = new ReadSetCheck(transaction);
         RangeValidation ranges =
                 RangeValidation.isNeeded(site, transaction) ? new RangeValidation(site, transaction) : null;

@@ -40,6 +40,9 @@ final class RecordingTransaction extends BufferedTransaction {
     /** A transaction with more statements is not replayed, and stops keeping their inputs and results. */
     private static final int MAX_REPLAYED_STEP_COUNT = 256;
 
+    /** A reader of the catalog keeps this many for {@link Reexecution}, without which every schema change aborts it. */
+    private static final int MAX_REEXECUTED_STEP_COUNT = 8192;
+
     /** Above either bound, a transaction is sent in chunks and is not replayed. */
     private static final int LARGE_ELEMENT_COUNT = 10_000;
 
@@ -397,15 +400,26 @@ final class RecordingTransaction extends BufferedTransaction {
         if (!isRecording && getWriteCount() == 0) {
             return; // It can never write.
         }
-        if (steps.size() == MAX_REPLAYED_STEP_COUNT) {
-            disableReplay("the transaction exceeds maxStatementCount=" + MAX_REPLAYED_STEP_COUNT);
-        }
+        limitStepCount(
+                steps.size() + 1,
+                catalogReads.dependsOnAllObjects() ? MAX_REEXECUTED_STEP_COUNT : MAX_REPLAYED_STEP_COUNT);
         steps.add(new StepEnd(
                 reads.size(),
                 getWriteCount(),
                 replayObstacle == null ? statement : null,
                 obstacle,
                 hasUnrecordedReads));
+    }
+
+    /** Disables replay if only a re-execution could use that many steps. Call it before the transaction is sent. */
+    void limitReplayedSteps() {
+        limitStepCount(steps.size(), MAX_REPLAYED_STEP_COUNT);
+    }
+
+    private void limitStepCount(int stepCount, int maxStepCount) {
+        if (replayObstacle == null && stepCount > maxStepCount) {
+            disableReplay("the transaction exceeds maxStatementCount=" + maxStepCount);
+        }
     }
 
     /** Gives the reads since the last step, such as those of a prepare, a step of their own if they are of rows. */

@@ -42,4 +42,17 @@ class ReexecutionTest extends ServerFixture {
 
         assertThat(client.query("INSERT INTO seats VALUES (2, 0); COMMIT")).endsWith("C:COMMIT", "Z:I");
     }
+
+    /** Under {@code group=true}, Flyway writes the history rows of all pending migrations in one transaction. */
+    @ParameterizedTest
+    @CsvSource({"CREATE TABLE notes (id int), C:COMMIT", "'INSERT INTO seats VALUES (400, 1)', E:40001"})
+    void catalogReaderWithManyStatementsSurvivesDdl(String statement, String expected) throws IOException {
+        client.queryRows("BEGIN; SELECT relname FROM pg_class WHERE relname = 'seats'");
+        for (int id = 2; id <= 500; id++) {
+            client.queryRows("INSERT INTO seats VALUES (%d, 0)".formatted(id));
+        }
+        otherClient.queryRows(statement);
+
+        assertThat(client.query("COMMIT")).contains(expected);
+    }
 }
