@@ -199,3 +199,24 @@ select interval '1/2'
 select interval '1 2'
 -- A merged column has the value of the side that needs no cast.
 select * from (select 1 as n) a join (select 1.00 as n) b using (n)
+-- An unused column beside MATERIALIZED is not evaluated.
+create table legs (trip int, stop int)
+insert into legs values (1, 1), (1, 2)
+select trip from (with c as materialized (select * from legs) select trip, (select stop from c) as unused from legs) s
+select n + 1 from (select n, n + 1 as m from (with c as materialized (select * from legs)
+  select (select count(*) from c) as n, (select stop from c) as unused from legs) s) r where m = 3
+select m from (select n, n + 1 as m from (with c as materialized (select * from legs) select (select count(*) from c) as n) s) r
+select to_json(s) from (with c as materialized (select * from legs) select (select max(stop) from c) as n) s
+-- Column aliases do not rename the fields of a function's row type.
+create function list_legs() returns setof legs language sql as 'select * from legs'
+select to_json(u) from list_legs() u (x, y)
+select to_json(u) from list_legs() with ordinality u (x, y)
+select to_json(u) from jsonb_each('{"a": 1}') u (x, y)
+select to_json(u) from jsonb_populate_record(null::legs, '{}') u (x, y)
+select to_json(u) from unnest(array[row(1, 2)]) u (x int, y int)
+create view leg_documents as select to_json(u) as document, platform from unnest(array(select legs from legs)) u, (select 7 as platform) p
+alter table legs add platform int
+select * from leg_documents
+alter table legs rename stop to station
+select * from leg_documents
+select to_json(v) from leg_documents v (x, y)

@@ -281,7 +281,15 @@ final class CommonTableBinder {
                 query.source().outputs,
                 Source.subtract(Source.unite(query.source().dependencies, dependencies), tableSlots));
         if (hasMaterializedQuery || binder.volatileSources.hasSideEffects(query.source())) {
-            source.pushdown = new FilterPushdown(query.source(), rows -> new CommonTables.With(definitions, rows));
+            source.pushdown =
+                    new FilterPushdown(query.source(), rows -> new CommonTables.With(definitions, rows), false);
+        }
+        if (hasMaterializedQuery
+                && !query.source().equals(body.source())
+                && query.source() instanceof Source.Projection projection
+                && projection.expressions.stream().noneMatch(Scalar::isVolatile)
+                && !binder.usesOldBehavior("MATERIALIZED")) {
+            source.resultSlots.or(Source.collectSlots(projection.slots));
         }
         return new BoundQuery(source, query.columns());
     }

@@ -268,8 +268,7 @@ final class ExpressionBinder {
         }
         // A view of the whole row depends on no particular column.
         relation.columns().forEach(column -> column.value().collectSlots(binder.referencedSlots));
-        // Column aliases do not rename the fields of a table's row type.
-        Scalar row = createRow(relation.table() != null ? relation.table().columns : relation.columns());
+        Scalar row = createRow(relation.rowFields());
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordWholeRow(relation, row.getType()));
         if (!relation.isNullable()) {
             return toRecordValue(row);

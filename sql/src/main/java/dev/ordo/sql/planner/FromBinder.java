@@ -227,16 +227,18 @@ final class FromBinder {
 
     private BoundFrom bindDerived(
             BoundQuery query, String name, @Nullable String schemaName, FromItem.@Nullable Alias alias) {
+        FilterPushdown.omitUnreadResults(query.source(), binder);
         // Before adaptive plans, an unread column was computed too, and could raise an error.
         BoundQuery projected = query.project(binder, !binder.hasAdaptivePlans());
         return new BoundFrom(
                 projected.source(),
                 new RangeVariable(
-                        alias == null ? name : alias.name(),
-                        alias == null ? schemaName : null,
-                        renameColumns(projected.columns(), alias),
-                        null,
-                        false));
+                                alias == null ? name : alias.name(),
+                                alias == null ? schemaName : null,
+                                renameColumns(projected.columns(), alias),
+                                null,
+                                false)
+                        .withRowFields(renameColumns(projected.columns(), schemaName == null ? alias : null)));
     }
 
     private static List<NamedValue> renameColumns(List<NamedValue> columns, FromItem.@Nullable Alias alias) {
@@ -327,6 +329,12 @@ final class FromBinder {
                     "ordinality", setCalls.isEmpty() ? new Scalar.Constant(Types.INT8, 1L) : ordinality));
         }
         BoundQuery query = new BoundQuery(results.source(), columns).project(binder);
+        boolean hasRowType = values.size() == 1
+                && (alias == null || alias.columnTypes().isEmpty())
+                && !item.withOrdinality()
+                && (routine != null
+                        ? routine.returnRelationOid() != 0
+                        : functionName.equals("unnest") || functionName.contains("_populate_record"));
         boolean runsOnce = binder.volatileCount != volatileCount
                 && Source.subtract(query.source().dependencies, binder.commonTableSlots)
                         .isEmpty()
@@ -335,11 +343,12 @@ final class FromBinder {
         return new BoundFrom(
                 runsOnce ? binder.volatileSources.materialize(query.source()) : query.source(),
                 new RangeVariable(
-                        alias == null ? functionName : alias.name(),
-                        null,
-                        renameColumns(query.columns(), alias),
-                        null,
-                        isScalar));
+                                alias == null ? functionName : alias.name(),
+                                null,
+                                renameColumns(query.columns(), alias),
+                                null,
+                                isScalar)
+                        .withRowFields(renameColumns(query.columns(), hasRowType ? null : alias)));
     }
 
     /** Returns whether this FROM clause can run for each row of an outer query, or in each step of a recursion. */

@@ -21,6 +21,7 @@ final class Scope {
      * @param isNullable whether it is on the nullable side of an outer join
      * @param presenceMarker if isNullable: a slot that is null only where the join has extended the row
      * @param isScalar whether it is a function whose one column is also the value of its name
+     * @param rowFields the columns of a whole-row reference. Column aliases do not rename the fields of a row type
      */
     record RangeVariable(
             String name,
@@ -29,7 +30,8 @@ final class Scope {
             Source.@Nullable TableRows table,
             boolean isNullable,
             @Nullable Scalar presenceMarker,
-            boolean isScalar) {
+            boolean isScalar,
+            List<NamedValue> rowFields) {
         RangeVariable(String name, List<NamedValue> columns) {
             this(name, null, columns, null, false);
         }
@@ -40,7 +42,11 @@ final class Scope {
                 List<NamedValue> columns,
                 Source.@Nullable TableRows table,
                 boolean isScalar) {
-            this(name, schemaName, columns, table, false, null, isScalar);
+            this(name, schemaName, columns, table, false, null, isScalar, table != null ? table.columns : columns);
+        }
+
+        RangeVariable withRowFields(List<NamedValue> fields) {
+            return new RangeVariable(name, schemaName, columns, table, isNullable, presenceMarker, isScalar, fields);
         }
 
         /** @param sideMarker the marker of the side of the join, for an item that has no row key */
@@ -49,7 +55,7 @@ final class Scope {
                 return this;
             }
             Scalar marker = table != null ? new Scalar.Slot(Types.BYTEA, table.getKeySlot(), name) : sideMarker;
-            return new RangeVariable(name, schemaName, columns, table, true, marker, isScalar);
+            return new RangeVariable(name, schemaName, columns, table, true, marker, isScalar, rowFields);
         }
     }
 

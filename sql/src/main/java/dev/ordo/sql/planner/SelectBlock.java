@@ -139,7 +139,8 @@ final class SelectBlock {
                     stage.stream().flatMap(call -> call.arguments().stream()).toList(),
                     addedSlots);
             if (calls.stream().anyMatch(SelectBlock::isVolatile)) {
-                expanded.pushdown = new FilterPushdown(source, rows -> new ProjectSet(rows, stage, ordinalitySlot));
+                expanded.pushdown =
+                        new FilterPushdown(source, rows -> new ProjectSet(rows, stage, ordinalitySlot), false);
             }
             source = expanded;
         }

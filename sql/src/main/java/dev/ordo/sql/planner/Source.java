@@ -257,6 +257,9 @@ abstract sealed class Source {
         @Nullable
         FilterPushdown pushdown;
 
+        /** The slots that the projection under pushdown computes only as results, until an item of FROM takes them over. */
+        final BitSet resultSlots = new BitSet();
+
         Planned(Plan plan, BitSet outputs, BitSet dependencies) {
             super(outputs, List.of(), List.of());
             this.plan = plan;
