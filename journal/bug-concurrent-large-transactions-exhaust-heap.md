@@ -19,6 +19,6 @@ too: caches and buffers take 110 MB of it.
 
 Cost: on a small heap, a transaction of over 1 MiB can wait for up to 20 s at a time, and then gets 53200. An idle one can lose its
 connection. While the apply thread waits for the store, the site's lease can lapse. One transaction of a million small rows could
-alone exhaust that heap, so it now admits about 830,000. The limit is unchanged from a budget of 2 GB.
+alone exhaust that heap, so it now admits about 700,000. The limit hardly changes from a budget of 2 GB.
 
 Test: `HeapBudgetTest`, `TransactionEvictionTest`, `UnwrittenRowsTest`, `RocksStoreTest.spillsOneLargeEntryThatASnapshotPins`.

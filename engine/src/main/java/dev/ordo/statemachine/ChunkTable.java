@@ -34,10 +34,11 @@ final class ChunkTable {
             return new GroupSize(byteCount + later.byteCount, writeCount + later.writeCount, later.lastChunkMillis);
         }
 
-        /** The origin has limited the captured size to a third of the heap, in which it counted half of each key's overhead. */
+        /** The origin has limited the captured size to a third of the heap. */
         long estimateHeapBytes() {
             long overheadBytes = writeCount * HeapSizeTable.KEY_OVERHEAD_BYTES;
-            return Math.min(byteCount + overheadBytes, Runtime.getRuntime().maxMemory() / 3) + overheadBytes;
+            return Math.min(byteCount + overheadBytes, Runtime.getRuntime().maxMemory() / 3)
+                    + writeCount * HeapSizeTable.PEAK_KEY_OVERHEAD_BYTES;
         }
     }
 

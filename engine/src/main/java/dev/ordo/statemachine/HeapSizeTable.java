@@ -18,6 +18,9 @@ public final class HeapSizeTable {
     /** The heap that applying a write takes besides its key and value. */
     public static final long KEY_OVERHEAD_BYTES = 100;
 
+    /** What a key takes besides that while it is in both the overlay and a memtable. */
+    public static final long PEAK_KEY_OVERHEAD_BYTES = 200;
+
     private HeapSizeTable() {}
 
     /** The heap of one site. */

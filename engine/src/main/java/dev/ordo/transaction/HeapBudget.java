@@ -56,7 +56,13 @@ final class HeapBudget {
         long commitBytes = site.stateMachine.getPendingCommitBytes();
         return reservedBytes + commitBytes + site.store.getOverlayBytes() <= getLimitBytes()
                 || isNegligible(reservedBytes)
-                || isNegligible(commitBytes + site.store.getReclaimableBytes());
+                || (isNegligible(commitBytes + site.store.getReclaimableBytes())
+                        && (getExcessPinnedBytes() == 0 || reservedBytes + getExcessPinnedBytes() <= getLimitBytes()));
+    }
+
+    /** Returns what old snapshots pin beyond their usual bound, because it cannot move to files. */
+    private long getExcessPinnedBytes() {
+        return Math.max(0, site.store.getOverlayBytes() - site.store.getReclaimableBytes() - heapBytes / 8);
     }
 
     /** Returns whether entry can be applied now, or waiting would free no heap for it. Apply thread only. */
@@ -67,7 +73,7 @@ final class HeapBudget {
         long reservedBytes = site.memory.getReservedBytes();
         long freeBytes = getLimitBytes() - reservedBytes - site.store.getOverlayBytes();
         long neededBytes = site.stateMachine.limitChunkHeap(entry, freeBytes);
-        awaitedBytes = neededBytes;
+        awaitedBytes = neededBytes == 0 ? 0 : neededBytes + getExcessPinnedBytes();
         boolean isAdmitted =
                 neededBytes <= freeBytes || (isNegligible(site.store.getReclaimableBytes()) && !isOvercommitted());
         if (isAdmitted) {

@@ -30,9 +30,6 @@ final class HeapLimit {
     /** The commits that a site has in flight can share one entry, which is applied in one step. */
     private static final int IN_FLIGHT_HEAP_DIVISOR = 2;
 
-    /** What a key takes besides {@link HeapSizeTable#KEY_OVERHEAD_BYTES} while it is in both the overlay and a memtable. */
-    private static final long PEAK_KEY_OVERHEAD_BYTES = 150;
-
     private static final long MIN_SPARE_BYTES = 80 << 20;
 
     private static final long MAX_UNCHECKED_STREAM_BYTES = 32 << 10;
@@ -163,7 +160,7 @@ final class HeapLimit {
 
     /** Returns 54000 if the keyCount keys of a write set of byteCount would leave too little of a small heap. Otherwise null. */
     private static @Nullable SqlException findKeyCountRefusal(long byteCount, int keyCount, HeapSizeTable.Heap heap) {
-        long peakBytes = byteCount + keyCount * PEAK_KEY_OVERHEAD_BYTES;
+        long peakBytes = byteCount + keyCount * HeapSizeTable.PEAK_KEY_OVERHEAD_BYTES;
         long maxPeakBytes = Math.max(heap.byteCount() / 2, heap.byteCount() / 4 * 3 - MIN_SPARE_BYTES);
         return peakBytes <= maxPeakBytes
                 ? null

@@ -169,10 +169,11 @@ class HeapLimitTest {
 
     @Test
     void countsThePeakOverheadOfSmallRows() {
+        cluster.apply(new Message.DeclareHeap(4_000_000));
         client.run("CREATE TABLE numbers (id int PRIMARY KEY)");
         assertThat(TestClient.catchError(() -> client.run("INSERT INTO numbers SELECT generate_series(1, 8000)"))
                         .code())
                 .isEqualTo("54000");
-        client.run("INSERT INTO numbers SELECT generate_series(1, 5100)");
+        client.run("INSERT INTO numbers SELECT generate_series(1, 5001)");
     }
 }

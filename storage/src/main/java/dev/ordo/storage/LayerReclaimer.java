@@ -41,7 +41,10 @@ final class LayerReclaimer {
     /** The sizes of the written generations that the current layers may still have, by their last seqnos. */
     private final NavigableMap<Long, Long> writtenBytesBySeqno = new ConcurrentSkipListMap<>();
 
-    private volatile long retiredBytes;
+    /** The heap that only old snapshots need. */
+    private record PinnedHeap(long byteCount, boolean isSpillPending) {}
+
+    private volatile PinnedHeap pinnedHeap = new PinnedHeap(0, false);
 
     LayerReclaimer(long maxPinnedBytes, Path spillDirectory) {
         this.spillDirectory = spillDirectory;
@@ -56,14 +59,12 @@ final class LayerReclaimer {
         writtenBytesBySeqno.put(generation.getLastSeqno(), generation.getSizeBytes());
     }
 
-    /** Returns the heap of the written generations that are not yet reclaimed or counted as pinned. Thread-safe. */
-    long getWrittenBytes() {
-        return writtenBytesBySeqno.values().stream().mapToLong(Long::longValue).sum();
-    }
-
-    /** Returns the heap that only old snapshots need. Thread-safe. */
-    long getPinnedBytes() {
-        return retiredBytes;
+    /** Returns the heap of the written generations. With isReclaimableOnly, it omits those that stay pinned. Thread-safe. */
+    long getWrittenBytes(boolean isReclaimableOnly) {
+        long currentBytes =
+                writtenBytesBySeqno.values().stream().mapToLong(Long::longValue).sum();
+        PinnedHeap pinned = pinnedHeap;
+        return currentBytes + (isReclaimableOnly && !pinned.isSpillPending() ? 0 : pinned.byteCount());
     }
 
     /** Called by the writer after it replaced {@code layers} with ones on the base at {@code nextBaseSeqno}. */
@@ -108,11 +109,13 @@ final class LayerReclaimer {
         spilledById.values().removeAll(unused);
     }
 
-    /** Frees the heap that {@code layers} pin, unless the current layers share it. */
-    private void unpinGenerations(Layers layers, long minBaseSeqno, boolean mayExpire) {
-        Generation[] generations = layers.getPinnedGenerations();
-        if (generations.length == 0 || generations[0].previousSeqno >= minBaseSeqno) {
-            return;
+    /** Frees the heap that {@code layers} pin, unless the current layers share it. Returns true in that case, which is temporary. */
+    private boolean unpinGenerations(Layers layers, long minBaseSeqno, boolean mayExpire) {
+        List<Generation> generations = Arrays.stream(layers.getPinnedGenerations())
+                .filter(generation -> generation.previousSeqno < layers.lastSeqno)
+                .toList();
+        if (generations.isEmpty() || generations.getFirst().previousSeqno >= minBaseSeqno) {
+            return !generations.isEmpty();
         }
         List<SpilledGeneration> copies = new ArrayList<>();
         for (Generation generation : generations) {
@@ -122,12 +125,13 @@ final class LayerReclaimer {
                 if (mayExpire) {
                     layers.expire();
                 }
-                return;
+                return false;
             }
             spilledById.put(generation.id, copy);
             copies.add(copy);
         }
         layers.spill(copies);
+        return false;
     }
 
     private @Nullable SpilledGeneration trySpill(Generation generation) {
@@ -156,6 +160,7 @@ final class LayerReclaimer {
     private void limitPinnedBytes(long minBaseSeqno) {
         Set<Generation> counted = new HashSet<>();
         long pinnedBytes = 0;
+        boolean isSpillPending = false;
         for (Layers layers : retired.reversed()) {
             boolean addsLargeEntry = Arrays.stream(layers.getPinnedGenerations())
                     .anyMatch(generation -> generation.previousSeqno < minBaseSeqno
@@ -165,7 +170,7 @@ final class LayerReclaimer {
             boolean mayExpire =
                     pinnedBytes > maxPinnedBytes && (addsLargeEntry || counted.size() > MIN_RETAINED_GENERATION_COUNT);
             if (mayExpire || addsLargeEntry) {
-                unpinGenerations(layers, minBaseSeqno, mayExpire);
+                isSpillPending |= unpinGenerations(layers, minBaseSeqno, mayExpire);
             }
             for (Generation generation : layers.getPinnedGenerations()) {
                 if (generation.previousSeqno < minBaseSeqno && counted.add(generation)) {
@@ -173,5 +178,6 @@ final class LayerReclaimer {
                 }
             }
         }
+        pinnedHeap = new PinnedHeap(pinnedBytes, isSpillPending);
     }
 }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Layers {
     final BaseSnapshot base;
+    /** The seqno of the last snapshot on these layers. It is set when they are retired. */
+    long lastSeqno = Long.MAX_VALUE;
+
     /** Newest first; null once spilled or expired. */
     private volatile Generation @Nullable [] generations;
 

@@ -150,8 +150,10 @@ final class OverlayWriter implements StoreWriter {
             layers = new Layers(selectGenerations(previous, sealing, base), base);
         }
         Layers replaced = published.layers();
+        long replacedSeqno = published.getSeqno();
         published = new LayeredSnapshot(layers, entrySeqno);
         if (!replaced.equals(layers)) {
+            replaced.lastSeqno = replacedSeqno;
             reclaimer.retire(replaced, base.seqno);
         }
         awaitWriteBehind(writeBehind::getBacklogBytes);

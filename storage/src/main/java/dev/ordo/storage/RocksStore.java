@@ -158,12 +158,12 @@ public final class RocksStore implements Store {
 
     @Override
     public long getOverlayBytes() {
-        return getReclaimableBytes() + reclaimer.getPinnedBytes();
+        return writeBehind.estimatePeakBytes() + reclaimer.getWrittenBytes(false);
     }
 
     @Override
     public long getReclaimableBytes() {
-        return writeBehind.getSealedBytes() + reclaimer.getWrittenBytes();
+        return writeBehind.estimatePeakBytes() + reclaimer.getWrittenBytes(true);
     }
 
     private double computePressure(long unwrittenBytes) {

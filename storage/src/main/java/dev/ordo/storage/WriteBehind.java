@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WriteBehind implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(WriteBehind.class);
+    private static final long INDEX_BYTES_PER_KEY = 100;
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CLOSING_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     // From this size of unflushed generations, only this share of the flush interval applies.
@@ -101,6 +102,15 @@ final class WriteBehind implements Runnable {
 
     long getSealedBytes() {
         return sealedBytes.get();
+    }
+
+    /** Returns the heap of the sealed generations, with what the memtable's index takes for their keys. */
+    long estimatePeakBytes() {
+        long byteCount = 0;
+        for (Generation generation : sealed) {
+            byteCount += generation.getSizeBytes() + generation.getNodeCount() * INDEX_BYTES_PER_KEY;
+        }
+        return byteCount;
     }
 
     /** Returns the size of the largest sealed generation if a single large entry has made it, and otherwise 0. */

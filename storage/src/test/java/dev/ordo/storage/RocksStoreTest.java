@@ -347,15 +347,33 @@ class RocksStoreTest {
             writeEntry(store, 1, new byte[2 << 20]);
             try (Snapshot snapshot = store.acquireSnapshot()) {
                 assertThat(store.getReclaimableBytes()).isGreaterThan(2 << 20);
-                store.advanceDurableLogSeqno(1);
-                await().atMost(Duration.ofSeconds(60)).pollInSameThread().until(() -> {
-                    store.getWriter().publish();
-                    return store.getReclaimableBytes() == 0;
-                });
+                awaitReclamation(store);
+                assertThat(((LayeredSnapshot) snapshot).layers().isSpilled()).isTrue();
                 assertThat(store.getOverlayBytes()).isZero();
                 assertThat(snapshot.get(Longs.toByteArray(1), ReadMode.BLOCKING))
                         .isNotNull();
             }
         }
+    }
+
+    @Test
+    void countsAPinnedEntryThatCannotBeSpilled() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            store.getWriter().beginEntry(1);
+            store.getWriter().deleteRange(Longs.toByteArray(5), Longs.toByteArray(6));
+            writeEntry(store, 2, new byte[2 << 20]);
+            try (Snapshot _ = store.acquireSnapshot()) {
+                awaitReclamation(store);
+                assertThat(store.getOverlayBytes()).isGreaterThan(2 << 20);
+            }
+        }
+    }
+
+    private static void awaitReclamation(Store store) {
+        store.advanceDurableLogSeqno(Long.MAX_VALUE);
+        await().atMost(Duration.ofSeconds(60)).pollInSameThread().until(() -> {
+            store.getWriter().publish();
+            return store.getReclaimableBytes() == 0;
+        });
     }
 }
