@@ -3,6 +3,7 @@ package dev.ordo.statemachine;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.storage.Cursor;
+import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.StoreWriter;
 import dev.ordo.storage.VersionedValue;
@@ -24,21 +25,30 @@ final class ChunkTable {
     private static final long GROUP_IDLE_MILLIS = 15_000;
 
     /** The writes of the chunks of one group. */
-    private record GroupSize(long byteCount, long writeCount, long lastChunkMillis) {
+    private record GroupSize(long byteCount, long paddingBytes, long writeCount, long lastChunkMillis) {
         static GroupSize ofChunk(byte[] step, boolean isCaptured, long nowMillis) {
             int writeCount = Step.countChunkWrites(step);
-            return new GroupSize(writeCount == 0 ? 0 : step.length * (isCaptured ? 2L : 1L), writeCount, nowMillis);
+            return new GroupSize(
+                    writeCount == 0 ? 0 : step.length * (isCaptured ? 2L : 1L),
+                    HeapPadding.estimateBytes(step.length),
+                    writeCount,
+                    nowMillis);
         }
 
         GroupSize addSize(GroupSize later) {
-            return new GroupSize(byteCount + later.byteCount, writeCount + later.writeCount, later.lastChunkMillis);
+            return new GroupSize(
+                    byteCount + later.byteCount,
+                    paddingBytes + later.paddingBytes,
+                    writeCount + later.writeCount,
+                    later.lastChunkMillis);
         }
 
         /** The origin has limited the captured size to a third of the heap. */
         long estimateHeapBytes() {
             long overheadBytes = writeCount * HeapSizeTable.KEY_OVERHEAD_BYTES;
             return Math.min(byteCount + overheadBytes, Runtime.getRuntime().maxMemory() / 3)
-                    + writeCount * HeapSizeTable.PEAK_KEY_OVERHEAD_BYTES;
+                    + writeCount * HeapSizeTable.PEAK_KEY_OVERHEAD_BYTES
+                    + paddingBytes;
         }
     }
 

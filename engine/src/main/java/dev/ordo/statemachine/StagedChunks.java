@@ -1,6 +1,7 @@
 package dev.ordo.statemachine;
 
 import dev.ordo.sql.codec.ByteReader;
+import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.StagedWrites;
 import dev.ordo.storage.StoreWriter;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class StagedChunks {
         Step step = Step.decode(new ByteReader(chunk.step()));
         steps.add(step);
         heapBytes += chunk.step().length
+                + HeapPadding.estimateBytes(chunk.step().length)
                 + (long) HEAP_BYTES_PER_READ * step.reads().size()
                 + (long) HEAP_BYTES_PER_WRITE * step.writes().size();
         for (Write write : step.writes()) {

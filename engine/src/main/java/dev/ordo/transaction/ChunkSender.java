@@ -6,6 +6,7 @@ import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.commit.TrafficClass;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Step;
+import dev.ordo.storage.HeapPadding;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -56,9 +57,14 @@ final class ChunkSender {
         this.groupId = groupId;
         this.transaction = transaction;
         this.chunks = chunks;
-        this.unsentBytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
+        this.unsentBytes =
+                chunks.stream().mapToLong(ChunkSender::estimateHeapBytes).sum();
         this.listener = listener;
         this.lastSendNanos = site.scheduler.getNanoTime();
+    }
+
+    private static long estimateHeapBytes(byte[] chunk) {
+        return (long) chunk.length + HeapPadding.estimateBytes(chunk.length);
     }
 
     void start() {
@@ -79,6 +85,7 @@ final class ChunkSender {
             byte[] step = chunks.set(sentCount, SENT_CHUNK);
             int chunkBytes = step.length;
             byteCount += chunkBytes;
+            unsentBytes -= estimateHeapBytes(step);
             site.pendingChunkBytes += chunkBytes;
             int writeCount = Step.countChunkWrites(step);
             pendingWriteCount += writeCount;
@@ -86,7 +93,6 @@ final class ChunkSender {
                     site.submitter.submit(new Message.Chunk(groupId, sentCount++, step), CHUNK_TIMEOUT_NANOS, null),
                     delivery -> handleDelivery(delivery, writeCount, chunkBytes));
         }
-        unsentBytes -= byteCount;
         transaction.shrinkReservation(unsentBytes);
         if (sentCount < chunks.size()) {
             site.scheduler.schedule(this::sendNextChunks, byteCount == 0 ? RETRY_NANOS : SEND_INTERVAL_NANOS);

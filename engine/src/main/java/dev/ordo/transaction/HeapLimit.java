@@ -139,7 +139,8 @@ final class HeapLimit {
                 + transaction.getWriteCount() * HeapSizeTable.KEY_OVERHEAD_BYTES;
         SqlException refusal = heap.findRefusal("writeSetBytes", byteCount, HEAP_DIVISOR, "Split the transaction");
         if (refusal == null) {
-            refusal = findKeyCountRefusal(byteCount, transaction.getWriteCount(), heap);
+            refusal = findPeakRefusal(
+                    byteCount + transaction.estimatePaddingBytes(heap.byteCount()), transaction.getWriteCount(), heap);
         }
         if (refusal != null) {
             return refusal;
@@ -159,7 +160,7 @@ final class HeapLimit {
     }
 
     /** Returns 54000 if the keyCount keys of a write set of byteCount would leave too little of a small heap. Otherwise null. */
-    private static @Nullable SqlException findKeyCountRefusal(long byteCount, int keyCount, HeapSizeTable.Heap heap) {
+    private static @Nullable SqlException findPeakRefusal(long byteCount, int keyCount, HeapSizeTable.Heap heap) {
         long peakBytes = byteCount + keyCount * HeapSizeTable.PEAK_KEY_OVERHEAD_BYTES;
         long maxPeakBytes = Math.max(heap.byteCount() / 2, heap.byteCount() / 4 * 3 - MIN_SPARE_BYTES);
         return peakBytes <= maxPeakBytes

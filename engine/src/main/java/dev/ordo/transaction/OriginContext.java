@@ -508,8 +508,7 @@ final class OriginContext implements ExecutionContext {
             }
         } else {
             long tag = CapturedValues.getSequenceTag(sequence);
-            value = capture(
-                    tag, drawReservedValue(tag, findLatestVersion(sequence, recording), recording.getReadMode()));
+            value = capture(tag, drawLatestValue(tag, sequence, recording));
         }
         connection.rangeReservations.recordDraw(sequence.oid(), value);
         if (recording.isReplayable()) {
@@ -518,6 +517,22 @@ final class OriginContext implements ExecutionContext {
         connection.currentSequenceValues.put(sequence.oid(), value);
         connection.lastSequenceOid = sequence.oid();
         return value;
+    }
+
+    /** Draws from the latest version of sequence, also if a setval is ordered just before this site's reservation. */
+    private long drawLatestValue(long tag, Sequence sequence, RecordingTransaction recording) {
+        while (true) {
+            Sequence latest = findLatestVersion(sequence, recording);
+            try {
+                return drawReservedValue(tag, latest, recording.getReadMode());
+            } catch (SqlException e) {
+                if (e.state() != SqlState.SERIALIZATION_FAILURE
+                        || findLatestVersion(sequence, recording).generation() <= latest.generation()) {
+                    throw e;
+                }
+                client.checkInterrupted();
+            }
+        }
     }
 
     private long drawReservedValue(long tag, Sequence latest, ReadMode mode) {

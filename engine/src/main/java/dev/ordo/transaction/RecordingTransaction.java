@@ -14,6 +14,7 @@ import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Read;
 import dev.ordo.statemachine.TableWatches;
 import dev.ordo.statemachine.Write;
+import dev.ordo.storage.HeapPadding;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.StoreReader;
@@ -132,6 +133,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private final Map<Integer, Long> extraScanCosts = new HashMap<>();
 
     private long deferredCheckByteCount;
+    private long paddingByteCount;
     private long reservedByteCount;
 
     /** Why the read set was given up. The transaction can still read, but not commit a write. */
@@ -702,6 +704,9 @@ final class RecordingTransaction extends BufferedTransaction {
 
     @Override
     protected void handleRollback(int writeCount) {
+        if (paddingByteCount > 0) {
+            paddingByteCount = estimatePaddingBytes(Runtime.getRuntime().maxMemory());
+        }
         memberScans.removeScansSince(writeCount);
         privateSequences.restoreCounters();
     }
@@ -735,9 +740,11 @@ final class RecordingTransaction extends BufferedTransaction {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "row is too large: bytes=%d exceeds maxRowBytes=%d".formatted(write.getByteCount(), MAX_ROW_BYTES));
         }
-        if (!tryReserveMemory(write.getByteCount())) {
+        int paddingBytes = HeapPadding.estimateBytes(write.getByteCount());
+        if (!tryReserveMemory(write.getByteCount() + paddingBytes)) {
             throw site.memory.createExhaustedError();
         }
+        paddingByteCount += paddingBytes;
         hasStructuralWrites |= write.isStructural();
         Read counterRead = privateSequences.takeDeferredCounterRead(write.key());
         if (counterRead != null) {
@@ -779,6 +786,13 @@ final class RecordingTransaction extends BufferedTransaction {
         readByteCount = 0;
     }
 
+    /** Returns the {@link HeapPadding} of its writes at a site with heapBytes. */
+    long estimatePaddingBytes(long heapBytes) {
+        return getWrites(0, getWriteCount()).stream()
+                .mapToLong(write -> HeapPadding.estimateBytes(write.getByteCount(), heapBytes))
+                .sum();
+    }
+
     long getUnreservedByteCount() {
         return Math.max(0, estimateByteCount() - reservedByteCount);
     }
@@ -793,6 +807,7 @@ final class RecordingTransaction extends BufferedTransaction {
 
     private long estimateByteCount() {
         return deferredCheckByteCount
+                + paddingByteCount
                 + (long) VALUE_COPY_COUNT * largestValueBytes
                 + readByteCount
                 + (long) reads.size() * READ_OVERHEAD_BYTES

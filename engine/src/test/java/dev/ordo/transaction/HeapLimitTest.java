@@ -176,4 +176,12 @@ class HeapLimitTest {
                 .isEqualTo("54000");
         client.run("INSERT INTO numbers SELECT generate_series(1, 5001)");
     }
+
+    @Test
+    void countsThePagesOfLargeRows() {
+        cluster.apply(new Message.DeclareHeap(8 << 20));
+        client.execute("UPDATE notes SET body = repeat('x', 300000) WHERE id <= 3");
+        assertThat(TestClient.catchError(client::commit).code()).isEqualTo("54000");
+        client.run("UPDATE notes SET body = repeat('x', 200000) WHERE id <= 9");
+    }
 }

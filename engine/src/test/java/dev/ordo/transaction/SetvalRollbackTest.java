@@ -86,4 +86,24 @@ class SetvalRollbackTest {
 
         assertThat(client.run(NEXTVAL_QUERY)).as("repeated value").doesNotContain("33");
     }
+
+    @Test
+    void rangeReservationThroughASubqueryKeepsTheValuesOfOtherSites() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        client.run(NEXTVAL_QUERY);
+        remoteClient.run(NEXTVAL_QUERY);
+        client.queryOnWorker("SELECT setval('tickets', (SELECT nextval('tickets')) + 9)");
+        client.commit();
+        assertThat(client.run(NEXTVAL_QUERY)).containsExactly("65");
+    }
+
+    @Test
+    void drawFollowsASetvalThatOvertakesItsReservation() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        client.execute("SELECT 1");
+        remoteClient.execute("SELECT setval('tickets', 100)");
+        cluster.getSite(1).submitDelayNanos = VirtualCluster.LINK_DELAY_NANOS / 2;
+        var _ = remoteClient.startCommit();
+        assertThat(client.queryOnWorker(NEXTVAL_QUERY)).containsExactly("101");
+    }
 }

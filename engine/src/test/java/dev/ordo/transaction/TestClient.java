@@ -1,7 +1,6 @@
 package dev.ordo.transaction;
 
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.awaitility.Awaitility.await;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
@@ -15,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -125,7 +126,15 @@ final class TestClient extends SystemClient {
         FutureTask<QueryResult> task =
                 new FutureTask<>(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING));
         Thread worker = Thread.ofPlatform().start(task);
-        await().until(() -> task.isDone() || worker.getState() == Thread.State.WAITING);
+        // Virtual time advances only while the worker waits for a future.
+        cluster.runUntil(() -> {
+            while (!task.isDone()
+                    && !(LockSupport.getBlocker(worker) instanceof ForkJoinPool.ManagedBlocker blocker
+                            && !blocker.isReleasable())) {
+                LockSupport.parkNanos(100_000);
+            }
+            return task.isDone();
+        });
         cluster.settle();
         return readRows(task.get(1, TimeUnit.MINUTES));
     }

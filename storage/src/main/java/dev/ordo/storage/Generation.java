@@ -148,7 +148,8 @@ final class Generation {
 
     /** Writes {@code row} at {@code seqno}; null deletes. */
     void put(byte[] key, long hash, long seqno, @Nullable VersionedValue row) {
-        sizeBytes += VERSION_OVERHEAD_BYTES + (row == null ? 0 : row.value().length);
+        sizeBytes += VERSION_OVERHEAD_BYTES
+                + (row == null ? 0 : row.value().length + HeapPadding.estimateBytes(row.value().length));
         Node node = findNode(key, hash);
         if (node == null) {
             insertNode(new Node(key, hash, new Version(seqno, row, null)));
@@ -159,7 +160,8 @@ final class Generation {
 
     /** Adds a write, where a null value deletes, to a generation that has only staged writes and no readers. */
     void stageWrite(byte[] key, byte @Nullable [] value) {
-        sizeBytes += VERSION_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+        sizeBytes +=
+                VERSION_OVERHEAD_BYTES + (value == null ? 0 : value.length + HeapPadding.estimateBytes(value.length));
         long hash = Keys.computeHash(key);
         StagedNode node = (StagedNode) findNode(key, hash);
         if (node == null) {

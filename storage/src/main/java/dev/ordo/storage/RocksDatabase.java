@@ -27,6 +27,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -239,7 +240,10 @@ final class RocksDatabase implements AutoCloseable {
                 new FlushOptions().setWaitForFlush(waitForCompletion).setAllowWriteStall(true)) {
             db.flush(options, families);
         } catch (RocksDBException e) {
-            throw createFailure("flush", e);
+            if (waitForCompletion || e.getStatus() == null || e.getStatus().getCode() != Status.Code.TryAgain) {
+                throw createFailure("flush", e);
+            }
+            flush(); // While RocksDB has stopped writes, it accepts only a flush that waits.
         }
     }
 

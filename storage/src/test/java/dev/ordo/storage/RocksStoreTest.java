@@ -376,4 +376,20 @@ class RocksStoreTest {
             return store.getReclaimableBytes() == 0;
         });
     }
+
+    @Test
+    void survivesAFlushWhileEarlierOnesHaveStoppedWrites() {
+        StoreOptions options =
+                new StoreOptions(8 << 20, 1 << 20, 16 << 10, 1 << 20, 16 << 20, 1 << 20, Duration.ZERO, Duration.ZERO);
+        try (RocksStore store = RocksStore.open(directory.resolve("store"), options)) {
+            Random random = new Random(1);
+            for (long seqno = 1; seqno <= 6; seqno++) {
+                byte[] value = new byte[seqno == 1 ? 1 << 20 : 1];
+                random.nextBytes(value);
+                writeEntry(store, seqno, value);
+                awaitReclamation(store);
+            }
+            await().atMost(Duration.ofSeconds(60)).until(() -> store.getFlushedSeqno() == 6);
+        }
+    }
 }

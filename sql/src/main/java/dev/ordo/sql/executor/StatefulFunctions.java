@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.ordo.sql.SiteObjects;
 import dev.ordo.sql.TransactionLocks;
+import dev.ordo.sql.ast.Expression;
+import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Privilege;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
@@ -192,18 +194,17 @@ public final class StatefulFunctions {
     }
 
     /** Returns function, or for a setval whose value is computed from nextval, the variant that reserves that range. */
-    public static ResolvedFunction resolveRangeReservation(ResolvedFunction function, List<Scalar> arguments) {
-        if (!function.definition().name().equals("setval") || !containsNextval(arguments.get(1))) {
+    public static ResolvedFunction resolveRangeReservation(ResolvedFunction function, Expression.FunctionCall call) {
+        if (!function.definition().name().equals("setval") || !containsNextval(call)) {
             return function;
         }
         FunctionBody.Scalar body = (context, values) -> setSequenceValue((Execution) context, values, true);
         return new ResolvedFunction(function.definition(), function.argumentTypes(), function.returnType(), body);
     }
 
-    private static boolean containsNextval(Scalar expression) {
-        return (expression instanceof Call call
-                        && call.getFunction().definition().name().equals("nextval"))
-                || expression.getOperands().stream().anyMatch(StatefulFunctions::containsNextval);
+    private static boolean containsNextval(Expression expression) {
+        return SyntaxTrees.findAll(expression, Expression.FunctionCall.class).stream()
+                .anyMatch(call -> call.name().name().equals("nextval"));
     }
 
     private static Object setSequenceValue(Execution execution, @Nullable Object[] arguments) {

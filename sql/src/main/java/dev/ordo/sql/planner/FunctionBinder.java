@@ -262,7 +262,7 @@ final class FunctionBinder {
                                 function.body()),
                         coerced);
             }
-            return new Invocation(StatefulFunctions.resolveRangeReservation(function, coerced), coerced);
+            return new Invocation(StatefulFunctions.resolveRangeReservation(function, call), coerced);
         }
         Routine routine = body.routine();
         if (routine.isProcedure() != isProcedure) {
