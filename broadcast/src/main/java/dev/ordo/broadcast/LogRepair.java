@@ -21,6 +21,7 @@ final class LogRepair {
         final long lastSeqno;
         final long requestedNanos;
         long requestNumber;
+        long responseBytes;
 
         @Nullable
         LogResponse response;
@@ -61,6 +62,10 @@ final class LogRepair {
     private long requestCount;
     private long answeredRequestNumber;
     private long meanEntryBytes = 1024;
+
+    // Exponentially weighted sums over the responses.
+    private double recentBytes;
+    private double recentEntryCount;
     /** Limits the estimated size of the pending ranges. */
     private long windowBytes;
 
@@ -113,6 +118,7 @@ final class LogRepair {
             }
             hasTimedOut = canServe(currentSource) && !site.isRecent(Math.max(progressNanos, responseNanos));
             silencedSourceSet |= canServe(currentSource) ? SiteSet.EMPTY : SiteSet.of(currentSource.id);
+            slowTransfers.recordFailure(Math.max(progressNanos, responseNanos), hasTimedOut);
             avoid(currentSource);
         }
         LogPosition lastPosition = log.getLastPosition();
@@ -156,12 +162,19 @@ final class LogRepair {
         for (Entry entry : entries) {
             byteCount += entry.estimateBytes();
         }
-        meanEntryBytes = byteCount / entries.size();
+        range.responseBytes = byteCount;
+        recentBytes = recentBytes * 7 / 8 + byteCount;
+        recentEntryCount = recentEntryCount * 7 / 8 + entries.size();
+        meanEntryBytes = Math.round(recentBytes / recentEntryCount);
         boolean isTimely =
                 site.getNanosSince(range.requestedNanos) < peer.estimateRoundTripNanos() + site.failureTimeoutNanos / 2;
         windowBytes += isTimely ? 2 * byteCount : byteCount / 8;
         if (isTimely && windowBytes >= site.settings.getMaxBatchBytes()) {
             silencedSourceSet &= ~SiteSet.of(peer.id);
+        }
+        dropExcessRanges();
+        if (!ranges.containsKey(response.firstSeqno())) {
+            return;
         }
         requestRanges(
                 peer,
@@ -205,7 +218,9 @@ final class LogRepair {
         }
         while (ranges.size() < MAX_PENDING_RANGES
                 && nextSeqno <= goalSeqno
-                && (ranges.isEmpty() || (nextSeqno - ranges.firstKey()) * meanEntryBytes < windowBytes)) {
+                && (ranges.isEmpty()
+                        || (nextSeqno - ranges.firstKey()) * meanEntryBytes
+                                < Math.min(windowBytes, getMaxBufferedBytes()))) {
             long lastSeqno = Math.min(goalSeqno, nextSeqno + getRangeLength() - 1);
             requestRanges(currentSource, nextSeqno, lastSeqno, 1);
             nextSeqno = lastSeqno + 1;
@@ -214,6 +229,20 @@ final class LogRepair {
             cancel();
         }
         return true;
+    }
+
+    /** Entries can be far larger than their range was sized for. Ranges beyond the memory limit are requested again later. */
+    private void dropExcessRanges() {
+        long bufferedBytes =
+                ranges.values().stream().mapToLong(range -> range.responseBytes).sum();
+        while (bufferedBytes > getMaxBufferedBytes() && ranges.size() > 1) {
+            nextSeqno = ranges.lastKey();
+            bufferedBytes -= ranges.pollLastEntry().getValue().responseBytes;
+        }
+    }
+
+    private long getMaxBufferedBytes() {
+        return (long) MAX_PENDING_RANGES * site.settings.getMaxBatchBytes();
     }
 
     /** A request that is unanswered while a later one is answered was probably lost, and holds up all the others. */

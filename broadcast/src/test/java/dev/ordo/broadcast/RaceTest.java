@@ -12,7 +12,10 @@ import dev.ordo.broadcast.Message.Order;
 import dev.ordo.broadcast.Message.VoteGrant;
 import dev.ordo.broadcast.Message.VoteRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -143,6 +146,34 @@ class RaceTest implements Network, LogStore, DeliveryListener {
         List<Entry> oldEntries = List.of(new Entry(2, 1, 0, new Rejoin(4, 1)), new Entry(3, 1, 0, new Rejoin(5, 1)));
         receive(2, new LogResponse(1, 1, 2, oldEntries));
         assertThat(log).extracting(Entry::view).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void boundsLargeEntriesThatWaitForAnEarlierResponse() {
+        peerPositions[2] = new LogPosition(1, 1000);
+        exchangeHeartbeats(150);
+        Queue<LogRequest> requests = new PriorityQueue<>(Comparator.comparingLong(LogRequest::firstSeqno));
+        requests.addAll(takeMessages(LogRequest.class));
+        LogRequest firstRequest = requests.remove();
+
+        byte[] data = new byte[4 << 20];
+        for (int responseCount = 0; !requests.isEmpty() && responseCount < 40; responseCount++) {
+            long seqno = requests.remove().firstSeqno();
+            receive(
+                    2,
+                    new LogResponse(
+                            1, 1, seqno, List.of(new Entry(seqno, 1, 0, new Payload(2, 7, seqno, true, data)))));
+            requests.addAll(takeMessages(LogRequest.class));
+        }
+
+        List<Entry> firstEntries = LongStream.rangeClosed(2, firstRequest.lastSeqno())
+                .mapToObj(seqno -> new Entry(seqno, 1, 0, new Rejoin(2, 7)))
+                .toList();
+        receive(2, new LogResponse(1, 1, 2, firstEntries));
+
+        assertThat(log.getLast().seqno() - firstRequest.lastSeqno())
+                .as("bufferedEntryCount")
+                .isBetween(1L, 8L);
     }
 
     @Test
