@@ -45,6 +45,19 @@ public final class DecodedEntry {
         }
     }
 
+    /** Returns the size of entry with its messages uncompressed, without decoding them. */
+    public static int estimateUncompressedBytes(Entry entry) {
+        if (!(entry.body() instanceof Payload payload)) {
+            return entry.estimateBytes();
+        }
+        try {
+            int offset = ReplicaHeader.findIn(payload.data()) == null ? 0 : ReplicaHeader.BYTES;
+            return Math.max(entry.estimateBytes(), MessageCodec.readUncompressedBytes(payload.data(), offset));
+        } catch (RuntimeException _) {
+            return entry.estimateBytes(); // Its decoding reports the malformed payload.
+        }
+    }
+
     private static boolean hasExposedOrClaimedRows(Message.Commit commit) {
         for (Step step : commit.steps()) {
             Invocation invocation = step.invocation();

@@ -102,6 +102,12 @@ public final class MessageCodec {
         return new Batch(batchId, messages);
     }
 
+    /** Returns the size of the messages in the payload that starts at offset in data. */
+    public static int readUncompressedBytes(byte[] data, int offset) {
+        return new ByteReader(Arrays.copyOfRange(data, offset + 1 + Long.BYTES, offset + MAX_HEADER_BYTES))
+                .readVarInt();
+    }
+
     static void checkVersion(String formatName, int version, int supportedVersion) {
         if (version != supportedVersion) {
             throw new IllegalStateException("unknown %s format: version=%d, supportedVersion=%d; upgrade this site"

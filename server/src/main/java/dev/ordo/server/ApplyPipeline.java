@@ -59,7 +59,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
 
     private record Progress(Entry entry, long startNanos) {}
 
-    private record UniformBatch(List<Slot> slots, long deliveryNanos) {}
+    private record UniformBatch(Deque<Slot> slots, long deliveryNanos) {}
 
     @VisibleForTesting
     volatile long heapBytes = Runtime.getRuntime().maxMemory();
@@ -82,11 +82,11 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     private final Deque<Slot> optimisticSlots = new ArrayDeque<>();
     private final Deque<Slot> undecodedSlots = new ArrayDeque<>();
 
-    /** The entries that were given to the decode thread and not seen as published, and their encoded size. */
+    /** The entries that were given to the decode thread and not seen as published, and their uncompressed size. */
     private final Deque<Entry> decodedEntries = new ArrayDeque<>();
 
     private long decodedBytes;
-    private List<Slot> uniformSlots = new ArrayList<>();
+    private Deque<Slot> uniformSlots = new ArrayDeque<>();
     private long decodeDeadlineNanos;
     private volatile boolean isClosed;
 
@@ -140,7 +140,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
             Slot slot = optimisticSlots.removeLast();
             if (undecodedSlots.pollLast() == null) {
                 discardedSlots.add(slot);
-                decodedBytes -= decodedEntries.removeLast().estimateBytes();
+                decodedBytes -= DecodedEntry.estimateUncompressedBytes(decodedEntries.removeLast());
             }
         }
         decodeThread.execute(() -> {
@@ -170,7 +170,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         }
         if (!uniformSlots.isEmpty()) {
             applyQueue.add(new UniformBatch(uniformSlots, System.nanoTime()));
-            uniformSlots = new ArrayList<>();
+            uniformSlots = new ArrayDeque<>();
         }
     }
 
@@ -178,13 +178,13 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         List<Slot> slots = new ArrayList<>();
         long publishedSeqno = store.getPublishedSeqno();
         while (!decodedEntries.isEmpty() && decodedEntries.getFirst().seqno() <= publishedSeqno) {
-            decodedBytes -= decodedEntries.removeFirst().estimateBytes();
+            decodedBytes -= DecodedEntry.estimateUncompressedBytes(decodedEntries.removeFirst());
         }
         while (!undecodedSlots.isEmpty() && decodedBytes < MAX_DECODED_BYTES) {
             Slot slot = undecodedSlots.removeFirst();
             slots.add(slot);
             decodedEntries.addLast(slot.entry());
-            decodedBytes += slot.entry().estimateBytes();
+            decodedBytes += DecodedEntry.estimateUncompressedBytes(slot.entry());
         }
         if (!slots.isEmpty()) {
             decodeThread.execute(() -> decodeEntries(slots));
@@ -238,8 +238,8 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         while (!isClosed) {
             progress = null;
             UniformBatch batch = takeBatch();
-            for (int index = 0; index < batch.slots().size() && !isClosed; index++) {
-                Slot slot = batch.slots().get(index);
+            while (!batch.slots().isEmpty() && !isClosed) {
+                Slot slot = batch.slots().removeFirst(); // A backlog is one batch, and must not retain what is decoded.
                 progress = new Progress(slot.entry(), System.nanoTime());
                 if (skip.needsVotes(slot.entry()) && !awaitSkipVotes(slot.entry())) {
                     return;
@@ -269,7 +269,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 }
                 unpublishedEntries.add(slot.entry());
                 long nowNanos = System.nanoTime();
-                boolean isIdle = index == batch.slots().size() - 1 && applyQueue.isEmpty();
+                boolean isIdle = batch.slots().isEmpty() && applyQueue.isEmpty();
                 if (isIdle || nowNanos - publishDeadlineNanos >= 0) {
                     publishEntries(unpublishedEntries, nowNanos - batch.deliveryNanos());
                 }
@@ -361,7 +361,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         // The apply thread may be waiting for the first undecoded entry.
         List<Slot> awaitedSlots = undecodedSlots.stream().limit(1).toList();
         decodeThread.execute(() -> decodeEntries(awaitedSlots));
-        applyQueue.add(new UniformBatch(List.of(), 0));
+        applyQueue.add(new UniformBatch(new ArrayDeque<>(), 0));
         SiteThreads.stopExecutors(applyThread, decodeThread, prefetchThreads);
         stallMonitor.close();
         skip.appliedEntry.sealFile();

@@ -25,6 +25,7 @@ import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.EngineConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -290,6 +291,38 @@ class ApplyPipelineTest {
 
         waitForPublication(4);
         assertThat(new FailedEntryFile(directory).getSeqno()).isZero();
+        pipeline.close();
+    }
+
+    @Test
+    void limitsDecodedEntriesByTheirUncompressedSize() {
+        payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(new byte[ENTRY_BYTES])));
+        deliverPayloads(3, 4);
+        pipeline.deliverUniform(4);
+        pipeline.flush();
+
+        await().atMost(Duration.ofSeconds(50))
+                .until(() -> new FailedEntryFile(directory).getSeqno() == 4 || store.getPublishedSeqno() == 4);
+        assertThat(store.getPublishedSeqno()).isLessThan(4);
+        pipeline.close();
+    }
+
+    @Test
+    void releasesAppliedEntriesBeforeTheirBatchEnds() {
+        WeakReference<byte[]> firstPayload = new WeakReference<>(payload);
+        deliverPayloads(3, 3);
+        payload = payload.clone();
+        deliverPayloads(4, 10);
+        pipeline.deliverUniform(10);
+        await().atMost(Duration.ofSeconds(50)).pollInSameThread().until(() -> {
+            pipeline.flush();
+            return store.getPublishedSeqno() >= 5;
+        });
+
+        await().atMost(Duration.ofSeconds(50)).until(() -> {
+            System.gc();
+            return firstPayload.refersTo(null);
+        });
         pipeline.close();
     }
 

@@ -2,13 +2,13 @@
 
 Status: fixed
 
-Found by a search for the cause of [the replica's halt](bug-large-row-stops-replica.md) elsewhere, at 36ccae7.
+Found by the independent test of the core, and by a search for the cause of [the replica's halt](bug-large-row-stops-replica.md) elsewhere, at 36ccae7.
 
 Symptom: with two rows of 3 MB and links of 5 Mbit/s, a restarted site was still `rejoining` after 70 s. In the simulation, it fetched one such row 250 times.
 
 Cause: `LogRepair` gave a request up after 0.8 s, asked another peer, and discarded the first response when that arrived.
 
-Fix: after a late response, `SlowTransfers` allows the time that its largest entry takes at 1 Mbit/s. That site now rejoins in 24 s.
+Fix: repeated timeouts back off. After a late response, `SlowTransfers` allows twice the wait for it, but at most the time that its largest entry takes at 1 Mbit/s. That site now rejoins in 24 s.
 
 Failed attempts: none.
 
