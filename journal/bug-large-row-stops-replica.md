@@ -9,10 +9,10 @@ Symptom: after a row of 3 MB, a replica with a downlink of 20 Mbit/s refused all
 Cause: only complete messages counted as progress. After 400 ms, the replica changed to another upstream, which sent the row from its start.
 The timeouts for receiving and sending on any bulk channel had the same mistake.
 
-Fix: `UpstreamLink` keeps a current upstream while its bytes arrive. `NettyBulkChannel` times out only without progress, which also covers state transfers.
+Fix: `UpstreamLink` doubles the time for a message whenever it leaves an upstream whose bytes still arrive. `NettyBulkChannel` times out only without progress, which also covers state transfers.
 
-Failed attempts: none.
+Failed attempts: keeping any upstream whose bytes arrive held the replica on a degraded link, as a second independent test showed.
 
-Cost: a replica no longer leaves an upstream whose link is only slow. Its lease still lapses while such a row arrives.
+Cost: a replica returns to its preferred upstream only 10 s after the last slow message. Its lease still lapses while such a row arrives.
 
-Test: `UpstreamLinkTest.keepsCurrentUpstreamWhileBytesOfALargeMessageArrive` and `NettyBulkChannelTest`.
+Test: `UpstreamLinkTest` and `NettyBulkChannelTest`.

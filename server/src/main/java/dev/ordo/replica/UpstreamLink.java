@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The connection on which a replica currently submits, and its payloads that the order does not hold yet. Thread-safe. */
@@ -16,9 +17,13 @@ public final class UpstreamLink {
     /** For how many failure timeouts a forwarded payload is kept. Its origin has given it up by then. */
     private static final int FORWARDING_TIMEOUTS = 10;
 
+    /** A raised {@link #messageTimeoutNanos} ends this many failure timeouts after the last slow message. */
+    private static final int SLOW_MESSAGE_TIMEOUTS = 25;
+
     private record UnsentPayload(byte[] frame, long queuedNanos) {}
 
     private final int preferredId;
+    private final LongSupplier nanoClock;
     private final long failureTimeoutNanos;
 
     /** A new upstream gets them again. The state machine ignores the duplicates. */
@@ -36,12 +41,23 @@ public final class UpstreamLink {
     /** What the upstream said in its last complete message. */
     private volatile boolean isUpstreamCurrent;
 
+    /** How long a message may take while its bytes arrive. A new upstream sends it from its start, so each such change doubles this. */
+    private volatile long messageTimeoutNanos;
+
+    private long slowMessageNanos;
+
     /** The replica that an upstream has last sent this one to, or 0. */
     private volatile int redirectId;
 
     private volatile FeedMessage.Sites sites = new FeedMessage.Sites(List.of(), null);
 
     public UpstreamLink(int preferredId, Duration failureTimeout) {
+        this(preferredId, failureTimeout, System::nanoTime);
+    }
+
+    UpstreamLink(int preferredId, Duration failureTimeout, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        this.messageTimeoutNanos = failureTimeout.toNanos();
         this.preferredId = preferredId;
         this.failureTimeoutNanos = failureTimeout.toNanos();
     }
@@ -52,18 +68,21 @@ public final class UpstreamLink {
         return current != null && isHealthy(current) ? current.getPeerId() : 0;
     }
 
-    /** The bytes of an incomplete message count, since another upstream would send that message from its start. */
     private boolean isHealthy(FeedChannel upstream) {
-        return System.nanoTime() - lastHealthyNanos < failureTimeoutNanos
-                || (isUpstreamCurrent && upstream.channel().getReadIdleTime().toNanos() < failureTimeoutNanos);
+        long timeoutNanos = isReceiving(upstream, failureTimeoutNanos) ? messageTimeoutNanos : failureTimeoutNanos;
+        return nanoClock.getAsLong() - lastHealthyNanos < timeoutNanos;
+    }
+
+    private boolean isReceiving(FeedChannel upstream, long maxIdleNanos) {
+        return isUpstreamCurrent && upstream.channel().getReadIdleTime().toNanos() < maxIdleNanos;
     }
 
     /** Returns whether candidateId would be better than the present upstream. */
     boolean needsCandidate(int candidateId) {
         int upstreamId = getUpstreamId();
-        return upstreamId == 0
-                || (candidateId == redirectId && upstreamId != redirectId)
+        boolean isNearer = (candidateId == redirectId && upstreamId != redirectId)
                 || (candidateId == preferredId && !isNearby(upstreamId));
+        return upstreamId == 0 || (isNearer && messageTimeoutNanos == failureTimeoutNanos);
     }
 
     /** Returns whether candidateId is the configured upstream, or a replica below it. */
@@ -82,6 +101,9 @@ public final class UpstreamLink {
             return false;
         }
         FeedChannel previous = channel;
+        if (previous != null && !isHealthy(previous) && isReceiving(previous, failureTimeoutNanos / 2)) {
+            messageTimeoutNanos *= 2;
+        }
         recordUpstreamState(true);
         channel = candidate;
         if (previous != null) {
@@ -105,11 +127,18 @@ public final class UpstreamLink {
         return candidate.equals(channel);
     }
 
-    void recordUpstreamState(boolean isCurrent) {
+    synchronized void recordUpstreamState(boolean isCurrent) {
         isUpstreamCurrent = isCurrent;
-        if (isCurrent) {
-            lastHealthyNanos = System.nanoTime();
+        if (!isCurrent) {
+            return;
         }
+        long nowNanos = nanoClock.getAsLong();
+        if (nowNanos - lastHealthyNanos >= failureTimeoutNanos) {
+            slowMessageNanos = nowNanos;
+        } else if (nowNanos - slowMessageNanos >= SLOW_MESSAGE_TIMEOUTS * failureTimeoutNanos) {
+            messageTimeoutNanos = failureTimeoutNanos;
+        }
+        lastHealthyNanos = nowNanos;
     }
 
     FeedMessage.Sites getSites() {
@@ -127,7 +156,7 @@ public final class UpstreamLink {
 
     synchronized void forwardPayload(byte[] payload) {
         expireForwardedPayloads();
-        forwardedPayloads.putIfAbsent(ByteBuffer.wrap(payload), System.nanoTime());
+        forwardedPayloads.putIfAbsent(ByteBuffer.wrap(payload), nanoClock.getAsLong());
         sendPayload(payload);
     }
 
@@ -147,7 +176,7 @@ public final class UpstreamLink {
     private void sendPayload(byte[] payload) {
         if (channel != null) {
             unsentPayloads.add(
-                    new UnsentPayload(FeedCodec.encodeMessage(new FeedMessage.Submit(payload)), System.nanoTime()));
+                    new UnsentPayload(FeedCodec.encodeMessage(new FeedMessage.Submit(payload)), nanoClock.getAsLong()));
             sendUnsentPayloads();
         }
     }
@@ -165,7 +194,7 @@ public final class UpstreamLink {
     }
 
     private boolean hasExpired(long arrivalNanos) {
-        return System.nanoTime() - arrivalNanos > FORWARDING_TIMEOUTS * failureTimeoutNanos;
+        return nanoClock.getAsLong() - arrivalNanos > FORWARDING_TIMEOUTS * failureTimeoutNanos;
     }
 
     /** Sends an encoded message, or drops it if there is no upstream. */

@@ -3,7 +3,6 @@ package dev.ordo.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.transport.BulkChannel;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,10 +13,10 @@ import org.junit.jupiter.api.Test;
 
 class UpstreamLinkTest {
     /** Records the first byte of each submitted payload. */
-    private record RecordingChannel(List<Integer> payloadIds) implements BulkChannel {
+    private record RecordingChannel(int peerId, List<Integer> payloadIds) implements BulkChannel {
         @Override
         public int getPeerId() {
-            return 1;
+            return peerId;
         }
 
         @Override
@@ -34,6 +33,8 @@ class UpstreamLinkTest {
         public void close() {}
     }
 
+    private long nowMillis;
+
     @Test
     void resubmitsUnorderedPayloadsOfFollowersToNewUpstream() {
         UpstreamLink link = new UpstreamLink(1, Duration.ofHours(1));
@@ -42,14 +43,14 @@ class UpstreamLinkTest {
         }
         link.confirmForwardedPayload(new byte[] {1});
         List<Integer> payloadIds = new ArrayList<>();
-        link.offerChannel(new FeedChannel(new RecordingChannel(payloadIds)));
+        link.offerChannel(new FeedChannel(new RecordingChannel(1, payloadIds)));
         assertThat(payloadIds).containsExactly(2, 3);
     }
 
     @Test
     void sendsAPayloadThatFoundTheBufferFull() {
         List<Integer> payloadIds = new ArrayList<>();
-        BulkChannel recorder = new RecordingChannel(payloadIds);
+        BulkChannel recorder = new RecordingChannel(1, payloadIds);
         AtomicBoolean isFull = new AtomicBoolean(true);
         UpstreamLink link = new UpstreamLink(1, Duration.ofHours(1));
         link.offerChannel(new FeedChannel(Reflection.newProxy(BulkChannel.class, (_, method, arguments) -> {
@@ -67,12 +68,39 @@ class UpstreamLinkTest {
 
     @Test
     void keepsCurrentUpstreamWhileBytesOfALargeMessageArrive() {
-        UpstreamLink link = new UpstreamLink(1, Duration.ofNanos(1));
-        link.offerChannel(new FeedChannel(new RecordingChannel(new ArrayList<>())));
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
-        assertThat(link.needsCandidate(2)).isFalse();
+        UpstreamLink link = leaveSlowUpstream();
+        nowMillis += 799;
+        assertThat(link.needsCandidate(3)).isFalse();
+        nowMillis++;
+        assertThat(link.offerChannel(createChannel(3))).isTrue();
+        nowMillis += 1599;
+        assertThat(link.needsCandidate(1)).isFalse();
 
         link.recordUpstreamState(false);
         assertThat(link.needsCandidate(2)).isTrue();
+    }
+
+    @Test
+    void returnsToSlowPreferredUpstreamOnlyAfterADelay() {
+        UpstreamLink link = leaveSlowUpstream();
+
+        for (int step = 1; step <= 100; step++) {
+            nowMillis += 100;
+            link.recordUpstreamState(true);
+            assertThat(link.needsCandidate(1)).isEqualTo(step == 100);
+        }
+    }
+
+    private UpstreamLink leaveSlowUpstream() {
+        UpstreamLink link = new UpstreamLink(1, Duration.ofMillis(400), () -> nowMillis * 1_000_000);
+        link.offerChannel(createChannel(1));
+        nowMillis += 400;
+        assertThat(link.offerChannel(createChannel(2))).isTrue();
+        return link;
+    }
+
+    /** Returns a channel on which bytes keep arriving. */
+    private static FeedChannel createChannel(int peerId) {
+        return new FeedChannel(new RecordingChannel(peerId, new ArrayList<>()));
     }
 }
