@@ -38,7 +38,7 @@ public final class OfflineSite {
         try (DataDirectory directory = DataDirectory.open(configuration)) {
             if (!isStale && Files.exists(directory.getUnflushedMarker())) {
                 throw new IOException(
-                        "the replica has crashed, and has no log of its last commits. Back up a site, or use --stale for the stored rows alone");
+                        "the replica has crashed or could not flush its rows, and has no log of its last commits. Back up a site, or use --stale for the stored rows alone");
             }
             return Backup.create(outputDirectory, Runtime.getRuntime().availableProcessors(), copy -> {
                 Files.createDirectory(copy);

@@ -40,6 +40,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -79,10 +80,7 @@ final class Replica implements Node, Follower.Listener {
         address = configuration.getLocalSite();
         Duration failureTimeout = configuration.get(Setting.FAILURE_TIMEOUT);
         store = Site.openStore(configuration, directory);
-        closer.register(() -> {
-            store.close();
-            Files.deleteIfExists(directory.getUnflushedMarker());
-        });
+        closer.register(() -> closeStore(store, directory.getUnflushedMarker()));
         Files.write(directory.getUnflushedMarker(), new byte[0]);
         StateFile.syncPath(directory.getPath());
         OrderState state = Site.readAppliedState(store);
@@ -287,6 +285,14 @@ final class Replica implements Node, Follower.Listener {
         clientListener.drain(timeout);
         if (engine.isCurrent()) {
             engine.endReplicaRun().join();
+        }
+    }
+
+    /** Keeps unflushedMarker if the final flush fails. */
+    static void closeStore(RocksStore store, Path unflushedMarker) throws IOException {
+        store.close();
+        if (store.getFlushedSeqno() >= store.getPublishedSeqno()) {
+            Files.deleteIfExists(unflushedMarker);
         }
     }
 }
