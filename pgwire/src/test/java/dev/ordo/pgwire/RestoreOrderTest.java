@@ -42,6 +42,28 @@ class RestoreOrderTest extends ServerFixture {
     }
 
     @Test
+    void checkOnTheWholeRowHasColumnNumberZero() throws IOException {
+        client.queryRows("ALTER TABLE seats ADD CHECK (NOT seats IS NULL)");
+
+        assertThat(client.queryRows("SELECT conkey FROM pg_constraint WHERE contype = 'c'"))
+                .contains("{0}");
+        assertThat(client.queryRows("SELECT column_name FROM information_schema.constraint_column_usage"))
+                .contains("id");
+    }
+
+    @Test
+    void dumpOmitsTheConstraintsOfAnUnfinishedSchemaChange() throws IOException {
+        String query = "SELECT conname FROM pg_constraint";
+        List<String> expectedNames = client.queryRows(query);
+        client.queryRows("SCHEMA CHANGE START ONLINE ALTER TABLE seats ADD CHECK (sold < 0)");
+        assertThat(client.queryRows(query)).hasSize(expectedNames.size() + 1);
+
+        client.queryRows(BEGIN_DUMP);
+
+        assertThat(client.queryRows(query)).isEqualTo(expectedNames);
+    }
+
+    @Test
     void dumpedDefinitionsNameTheirSchemas() throws IOException {
         client.queryRows("""
                 CREATE SEQUENCE numbers;

@@ -31,13 +31,15 @@ final class CatalogEntries {
 
     /** A constraint of a table. */
     record ConstraintEntry(Table table, TableMember member) {
+        /** A reference to the whole row has the id 0. */
         List<Integer> getColumnIds() {
             return switch (member) {
                 case Index index -> index.getColumnIds();
                 case ForeignKey key -> key.columnIds();
                 case CheckConstraint check ->
                     SyntaxTrees.findAll(check.condition(), Expression.ColumnReference.class).stream()
-                            .map(column -> table.getColumn(column.name()).id())
+                            .map(reference -> table.findColumn(reference.name()))
+                            .map(column -> column == null ? 0 : column.id())
                             .distinct()
                             .toList();
             };

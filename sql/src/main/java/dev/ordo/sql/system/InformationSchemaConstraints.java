@@ -84,7 +84,8 @@ final class InformationSchemaConstraints {
         List<ColumnUsage> usages = new ArrayList<>();
         for (ConstraintEntry entry : CatalogEntries.listConstraints(catalog)) {
             Table table = entry.table();
-            List<Integer> columnIds = entry.getColumnIds();
+            List<Integer> columnIds =
+                    entry.getColumnIds().stream().filter(id -> id != 0).toList();
             if (isReferenced && entry.member() instanceof ForeignKey key) {
                 table = catalog.getTable(key.referencedTableOid());
                 columnIds = key.referencedColumnIds();
