@@ -1,6 +1,6 @@
 # A swap of unique values reset a subscriber's own columns
 
-Status: fixed, unless no temporary value exists
+Status: open; fixed wherever a temporary value is found
 
 Found by: a review of the fixes to the change stream. No release had the bug.
 
@@ -10,8 +10,9 @@ Cause: to avoid a duplicate, the stream deleted and inserted each row in or behi
 
 Fix: `UpdateOrder` sends one row of each cycle twice, first with a temporary value that `TemporaryRows` has checked against the table's old
 and new constraints. Only if it finds none, as under `CHECK (slot IN (0, 1))`, is that one row deleted and inserted. Without a free value
-no sequence of updates passes the subscriber's index.
+no sequence of updates passes the subscriber's index. No unused value is derived for enums, intervals, `jsonb` or arrays.
 
 Cost: within such a transaction, a consumer can see a value that was never stored.
 
 Test: `ChangeSenderTest.rewriteThatSwapsUniqueValuesDeletesNoRow` and `swapBesideANewCheckDeletesARowOnlyIfNoValueIsFree`.
+`swapWithoutAFreeValueDeletesNoRow` is expected to fail.

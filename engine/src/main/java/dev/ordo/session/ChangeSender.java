@@ -287,6 +287,8 @@ public final class ChangeSender {
                         truncatedRewriteOids.add(rewrite.tableOid());
                     }
                 }
+                case StreamRecord.OldRowDeletion deletion ->
+                    sendChange(deletion.toRowChange(), position, part, partBytes, snapshot);
                 case StreamRecord.RewriteEnd(int tableOid) -> untruncatedRewritesByOid.remove(tableOid);
                 case StreamRecord.RowChange change
                 when change.operation() != Publication.Operation.INSERT -> {

@@ -1,6 +1,5 @@
 package dev.ordo.statemachine;
 
-import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import java.util.ArrayList;
@@ -32,7 +31,9 @@ public final class CapturedRewrites {
         /** Its further writes are not copies. */
         NEW_ROWS,
         /** The next write is a temporary version of a copy, which only a consumer that keeps its old rows needs. */
-        TEMPORARY_ROW;
+        TEMPORARY_ROW,
+        /** The transaction deletes the old row whose key follows. That precedes the truncation, which some consumers ignore. */
+        DELETED_OLD_ROW;
 
         public byte[] createKey(int tableOid, byte... rowKey) {
             return new ByteWriter()
@@ -50,6 +51,7 @@ public final class CapturedRewrites {
     final Set<Integer> resentTableOids = new TreeSet<>();
     final Set<Integer> emptiedTableOids = new TreeSet<>();
 
+    private final List<StreamRecord> oldRowDeletions = new ArrayList<>();
     private boolean isNextWriteTemporary;
 
     /** Whether the write that was examined last follows {@link Marker#TEMPORARY_ROW}. */
@@ -73,9 +75,9 @@ public final class CapturedRewrites {
             case RESENT -> resentTableOids.add(tableOid);
             case EMPTIED -> emptiedTableOids.add(tableOid);
             case TEMPORARY_ROW -> isNextWriteTemporary = true;
+            case DELETED_OLD_ROW -> oldRowDeletions.add(decodeDeletion(tableOid, in));
             case DELETED_ROW -> {
-                return new StreamRecord.RowChange(
-                        Publication.Operation.DELETE, tableOid, in.readBytes(in.remaining()), new byte[0], new byte[0]);
+                return decodeDeletion(tableOid, in).toRowChange();
             }
             case NEW_ROWS -> {
                 return new StreamRecord.RewriteEnd(tableOid);
@@ -84,9 +86,13 @@ public final class CapturedRewrites {
         return null;
     }
 
+    private static StreamRecord.OldRowDeletion decodeDeletion(int tableOid, ByteReader in) {
+        return new StreamRecord.OldRowDeletion(tableOid, in.readBytes(in.remaining()));
+    }
+
     /** Returns the records of the copied tables. */
     List<StreamRecord> listRecords(boolean isTruncatable, int replacedTableCount) {
-        List<StreamRecord> records = new ArrayList<>();
+        List<StreamRecord> records = new ArrayList<>(oldRowDeletions);
         keepsKeysByTableOid.forEach((oid, keepsKeys) ->
                 records.add(new StreamRecord.Rewrite(oid, keepsKeys, isTruncatable, replacedTableCount)));
         return records;
@@ -94,6 +100,7 @@ public final class CapturedRewrites {
 
     void clear() {
         keepsKeysByTableOid.clear();
+        oldRowDeletions.clear();
         resentTableOids.clear();
         emptiedTableOids.clear();
     }

@@ -15,6 +15,7 @@ public sealed interface StreamRecord {
     int REDEFINITION = 4;
     int REWRITE = 5;
     int REWRITE_END = 6;
+    int OLD_ROW_DELETION = 7;
 
     /**
      * The change of a row, in its stored form.
@@ -48,6 +49,13 @@ public sealed interface StreamRecord {
     /** The table's further insertions in this transaction are not the copies of a {@link Rewrite}. */
     record RewriteEnd(int tableOid) implements StreamRecord {}
 
+    /** Precedes a {@link Truncation}, and names a row of the replaced storage by the key that it would have in the new one. */
+    record OldRowDeletion(int tableOid, byte[] key) implements StreamRecord {
+        public RowChange toRowChange() {
+            return new RowChange(Publication.Operation.DELETE, tableOid, key, new byte[0], new byte[0]);
+        }
+    }
+
     default void encode(ByteWriter out) {
         switch (this) {
             case RowChange change -> {
@@ -70,6 +78,8 @@ public sealed interface StreamRecord {
                         .writeBoolean(rewrite.keepsKeys)
                         .writeBoolean(rewrite.isTruncatable)
                         .writeVarInt(rewrite.replacedTableCount);
+            case OldRowDeletion deletion ->
+                out.writeByte(OLD_ROW_DELETION).writeVarInt(deletion.tableOid).writeSizedBytes(deletion.key);
             case RewriteEnd end -> out.writeByte(REWRITE_END).writeVarInt(end.tableOid);
             case Redefinition redefinition -> out.writeByte(REDEFINITION).writeVarInt(redefinition.tableOid);
         }
@@ -85,6 +95,7 @@ public sealed interface StreamRecord {
                 new Truncation(
                         Stream.generate(in::readVarInt).limit(in.readVarInt()).toList());
             case REWRITE -> new Rewrite(in.readVarInt(), in.readBoolean(), in.readBoolean(), in.readVarInt());
+            case OLD_ROW_DELETION -> new OldRowDeletion(in.readVarInt(), in.readSizedBytes());
             case REWRITE_END -> new RewriteEnd(in.readVarInt());
             case REDEFINITION -> new Redefinition(in.readVarInt());
             default -> throw new IllegalStateException("unknown stream record: kind=" + kind);

@@ -175,14 +175,15 @@ final class PublishedWrites {
 
     private @Nullable List<Write> orderWrites(Table oldTable, Table table, List<byte[]> changedKeys) {
         List<Publication> publications = Publication.listByTable(newCatalog, table.oid());
+        RewriteDifference difference = new RewriteDifference(transaction, context, oldTable, table, publications);
+        difference.markDeletedRows(changedKeys);
         if (newCatalog.getReferencingKeys(table.oid()).isEmpty()
                 && UpdateOrder.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
             return null;
         }
         MemoryReservation memory = new MemoryReservation(site.memory);
         try {
-            return new RewriteDifference(transaction, context, oldTable, table, publications)
-                    .orderWrites(changedKeys, memory);
+            return difference.orderWrites(changedKeys, memory);
         } finally {
             memory.resize(0);
         }

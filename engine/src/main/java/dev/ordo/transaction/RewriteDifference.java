@@ -62,8 +62,22 @@ final class RewriteDifference {
         this.order = new UpdateOrder(transaction, context, oldTable, table);
     }
 
+    /** Marks the old rows among changedKeys that have no copy, if their keys identify them in the new definition. */
+    void markDeletedRows(List<byte[]> changedKeys) {
+        if (!hasSameKeyColumns() || !hasSameKeyEncoding()) {
+            return;
+        }
+        for (byte[] changedKey : changedKeys) {
+            byte[] key = moveToStorage(changedKey, table);
+            if (transaction.getUnrecorded(key) == null
+                    && committedState.getUnrecorded(moveToStorage(changedKey, oldTable)) != null) {
+                transaction.delete(Marker.DELETED_OLD_ROW.createKey(table.oid(), key));
+            }
+        }
+    }
+
     /**
-     * Returns the markers and the writes of the table's rows in the order of the stream, none if key order will do, or null
+     * Follows {@link #markDeletedRows}. Returns the markers and the writes of the table's rows in the order of the stream, none if key order will do, or null
      * if only a truncation expresses the rewrite.
      *
      * @param changedKeys the keys that the transaction's other statements have written, in any storage of the table
@@ -115,8 +129,9 @@ final class RewriteDifference {
             updates.add(update.write());
         }
         List<Write> cyclicUpdates = order.listCyclicUpdates();
+        List<byte[]> splitKeys = new ArrayList<>();
         if (CapturedTables.isIdentityInKey(table) && UpdateOrder.canSplitUpdates(publications)) {
-            cyclicUpdates.forEach(write -> deletedKeys.add(write.key()));
+            cyclicUpdates.forEach(write -> splitKeys.add(write.key()));
             insertions.addAll(cyclicUpdates);
         } else if (!cyclicUpdates.isEmpty()
                 && UpdateOrder.isAlwaysPublished(publications, Publication.Operation.TRUNCATE)) {
@@ -124,7 +139,7 @@ final class RewriteDifference {
         } else {
             updates.addAll(cyclicUpdates);
         }
-        return joinWrites(deletedKeys, updates, insertions);
+        return joinWrites(splitKeys, updates, insertions);
     }
 
     private List<Write> joinWrites(List<byte[]> deletedKeys, List<Write> updates, List<Write> insertions) {

@@ -2,10 +2,15 @@ package dev.ordo.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.SlotTable;
+import dev.ordo.statemachine.StreamLog;
+import dev.ordo.statemachine.StreamRecord;
+import dev.ordo.storage.Cursor;
 import dev.ordo.storage.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,32 @@ class PublishedMigrationTest {
             }
         }
         assertThat(copy.getChangeCount()).isGreaterThan(100);
+    }
+
+    @Test
+    void rewriteBeforeFinalizationTruncatesNoReferencedTable() {
+        VirtualCluster cluster = new VirtualCluster(1, 3);
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE seats (id int PRIMARY KEY, price int)");
+        client.run("CREATE TABLE bookings (seat_id int REFERENCES seats)");
+        client.run("INSERT INTO seats VALUES (1, 0)");
+        client.run("INSERT INTO bookings VALUES (1)");
+        client.run("CREATE PUBLICATION everything FOR ALL TABLES");
+        cluster.apply(new Message.ChangeSlot(SlotTable.Action.CREATE, "slot", 1, 0));
+
+        client.run("ALTER TABLE seats ALTER price TYPE text");
+
+        List<StreamRecord> records = new ArrayList<>();
+        try (Snapshot snapshot = cluster.getSite(1).store.acquireSnapshot();
+                Cursor parts = StreamLog.scanParts(snapshot, 0)) {
+            assertThat(parts.next()).isTrue();
+            StreamLog.Part part = StreamLog.Part.read(parts);
+            while (part.records().hasRemaining()) {
+                records.add(StreamRecord.decode(part.records()));
+            }
+        }
+        ExpectedFailure.assertStillFails(
+                "Truncation", () -> assertThat(records).anyMatch(StreamRecord.Rewrite.class::isInstance));
     }
 
     /** Returns the rows after the transaction, or its SQLSTATE. */

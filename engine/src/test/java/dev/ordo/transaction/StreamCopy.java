@@ -16,6 +16,7 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
 import dev.ordo.storage.Snapshot;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +61,16 @@ public final class StreamCopy {
                         .isEqualTo("equal"));
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // Each key wraps a whole array.
     private void applyRecord(StreamRecord record, Snapshot snapshot) {
         if (record instanceof StreamRecord.Truncation truncation) {
             truncation.tableOids().forEach(rowsByTable::remove);
+        } else if (record instanceof StreamRecord.OldRowDeletion deletion) {
+            Table table =
+                    StreamLog.readTable(snapshot, deletion.tableOid(), position).table();
+            assertThat(getRows(table.oid()).keySet())
+                    .anyMatch(
+                            key -> Arrays.equals(RewriteDifference.moveToStorage(key.array(), table), deletion.key()));
         } else if (record instanceof StreamRecord.RowChange change) {
             changeCount++;
             Table table =

@@ -254,6 +254,16 @@ class ChangeSenderTest extends ServerFixture {
     }
 
     @Test
+    void deletionsPrecedeTheTruncationOfARewrite() throws IOException {
+        runTransactions(
+                "INSERT INTO seats VALUES (2, 0), (3, 0)",
+                "DELETE FROM seats WHERE id = 2; ALTER TABLE seats ALTER sold TYPE text; DELETE FROM seats WHERE id = 3");
+        startStream("sales");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("D 2", "D 3", "T tableCount=1", "I 1 0");
+    }
+
+    @Test
     void truncatedRewriteHasNoTemporaryRow() throws IOException {
         runTransactions(
                 "ALTER TABLE seats ADD UNIQUE (sold); CREATE PUBLICATION audit FOR TABLE seats WITH (publish = 'update')",
@@ -279,6 +289,18 @@ class ChangeSenderTest extends ServerFixture {
         startStream("sales");
         readTransaction();
         assertThat(readTransaction()).containsExactly(expectedChanges.split(", ", -1));
+    }
+
+    @Test
+    void swapWithoutAFreeValueDeletesNoRow() throws IOException {
+        runTransactions(
+                "ALTER TABLE seats ADD UNIQUE (sold)",
+                "INSERT INTO seats VALUES (2, 1)",
+                "UPDATE seats SET sold = sold + 10; UPDATE seats SET sold = 11 - sold; ALTER TABLE seats ADD CHECK (sold IN (0, 1))");
+        startStream("sales");
+        readTransaction();
+        ExpectedFailure.assertStillFails(
+                "D 1", () -> assertThat(readTransaction()).doesNotContain("D 1"));
     }
 
     @Test

@@ -1,0 +1,14 @@
+# Debezium missed the deletions of a migration that rewrote the table
+
+Status: fixed
+
+Found by: the independent test of clients at 36ccae7.
+
+Symptom: its consumers kept the deleted rows.
+
+Cause: the rewrite's truncation stood for the deletions, and Debezium skips truncations by default.
+
+Fix: the deletions are sent before the truncation. That takes an unchanged primary key as the replica identity; other tables need
+`skipped.operations=none`.
+
+Test: `ChangeSenderTest.deletionsPrecedeTheTruncationOfARewrite`.
