@@ -13,6 +13,6 @@ unchanged (`NamedObjects`).
 
 **Failed attempts.** None.
 
-**Cost.** Dynamic SQL, or over 64 KiB of statements, still needs re-execution.
+**Cost.** Over 64 KiB of statements, dynamic ones included, still need re-execution.
 
 **Test.** `LockVisibilityTest`.

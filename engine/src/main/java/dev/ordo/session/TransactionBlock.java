@@ -376,6 +376,15 @@ final class TransactionBlock {
                 return commit(mode);
             }
         }
+        if (allowsRetry && isConflict(outcome) && transaction != null && transaction.mayRepeatAfterAbort()) {
+            if (mode == ReadMode.NON_BLOCKING) {
+                return Suspension.WORKER;
+            }
+            if (transaction.tryRepeatAfterAbort()) {
+                outcome = null;
+                return Suspension.WORKER;
+            }
+        }
         context.tracker.endCommit(
                 !outcome.isCompletedExceptionally(),
                 !outcome.isCompletedExceptionally() && connection.wasReplayed(outcome.resultNow()));

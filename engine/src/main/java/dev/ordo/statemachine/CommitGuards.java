@@ -19,6 +19,11 @@ public record CommitGuards(byte @Nullable [] roleRequestKey, List<Long> lockTick
     /** The version that introduced guards, lock queues and {@link RequestFilter}. */
     public static final int MIN_CLUSTER_VERSION = 3;
 
+    /** Returns these guards for a commit that leaves the release of its locks to the session. */
+    public CommitGuards withoutReleases() {
+        return new CommitGuards(roleRequestKey, lockTickets, List.of());
+    }
+
     boolean isEmpty() {
         return roleRequestKey == null && lockTickets.isEmpty();
     }

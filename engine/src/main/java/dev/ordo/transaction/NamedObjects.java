@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import com.google.common.collect.Iterables;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogCodec;
@@ -27,18 +28,25 @@ final class NamedObjects {
     private static final int MAX_TEXT_LENGTH = 64 << 10;
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
 
-    /** Dynamic SQL and Unicode escapes hide names. */
-    private static final Pattern HIDDEN_NAME = Pattern.compile("(?i)\\bexecute\\b|u&");
+    /** Unicode escapes hide names. */
+    private static final Pattern HIDDEN_NAME = Pattern.compile("(?i)u&");
 
     private record Source(String text, List<SqlType> parameterTypes) {}
 
     private final List<Source> statements = new ArrayList<>();
+    private final Set<Source> dynamicStatements = new HashSet<>();
     private long textLength;
 
     void addStatement(PreparedSql statement) {
         textLength += statement.getText().length();
         if (textLength <= MAX_TEXT_LENGTH) {
             statements.add(new Source(statement.getText(), statement.getParameterTypes()));
+        }
+    }
+
+    void addDynamicSql(String text) {
+        if (textLength <= MAX_TEXT_LENGTH && dynamicStatements.add(new Source(text, List.of()))) {
+            textLength += text.length();
         }
     }
 
@@ -63,7 +71,7 @@ final class NamedObjects {
             return null;
         }
         Set<String> words = new HashSet<>();
-        for (Source statement : statements) {
+        for (Source statement : Iterables.concat(statements, dynamicStatements)) {
             if (HIDDEN_NAME.matcher(statement.text()).find()) {
                 return null;
             }

@@ -722,6 +722,11 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public void reportDynamicSql(String text) {
+        lockVisibility.namedObjects.addDynamicSql(text);
+    }
+
+    @Override
     public void reserveParserMemory(String text) {
         reserveWorkingMemory(HeapEstimates.estimatePlanBytes(text));
     }

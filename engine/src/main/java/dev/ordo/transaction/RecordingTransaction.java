@@ -102,6 +102,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private Snapshot snapshot;
     private long snapshotSeqno;
     private boolean isSnapshotPinned;
+    private @Nullable Catalog retainedCatalog;
 
     /** Null, or the state at a lock's grant, to which the snapshot could not move. Later reads must agree with it. */
     private @Nullable Snapshot grantSnapshot;
@@ -179,7 +180,14 @@ final class RecordingTransaction extends BufferedTransaction {
 
     /** Returns the catalog of the snapshot, without a read set entry. */
     Catalog loadCommittedCatalog() {
-        return site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+        return retainedCatalog != null
+                ? retainedCatalog
+                : site.catalogStore.load(new BufferedTransaction(snapshot, ReadMode.BLOCKING));
+    }
+
+    /** Keeps {@link #loadCommittedCatalog} usable after the release of the snapshot, which must no longer move. */
+    void retainCatalog() {
+        retainedCatalog = loadCommittedCatalog();
     }
 
     long getSnapshotSeqno() {

@@ -55,6 +55,14 @@ final class Reexecution {
         }
     }
 
+    /** Returns whether any schema change aborts the commit of transaction, although another execution may pass it. */
+    boolean mayRepeatAfterAbort(RecordingTransaction transaction) {
+        return deniedStatements != null
+                && transaction.catalogReads.dependsOnAllObjects()
+                && !transaction.hasStructuralWrites()
+                && !transaction.isLarge();
+    }
+
     /** Returns whether a schema change is bound to abort transaction, because replay cannot check all of its steps. */
     boolean isNeededToCommit(RecordingTransaction transaction, ReadMode mode) {
         if (deniedStatements == null) {

@@ -181,6 +181,10 @@ final class StatementExecutor {
         return reexecution.isNeededToCommit(current, mode);
     }
 
+    boolean mayRepeatAfterAbort(RecordingTransaction current) {
+        return reexecution.mayRepeatAfterAbort(current);
+    }
+
     /** As {@link Reexecution#tryReplace}. */
     @Nullable
     RecordingTransaction tryReexecute(RecordingTransaction current) {

@@ -12,6 +12,7 @@ import dev.ordo.sql.executor.ForwardingTransaction;
 import dev.ordo.sql.executor.RowVersions;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.statemachine.CommitGuards;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.RequestTable;
 import dev.ordo.storage.ReadMode;
@@ -40,6 +41,7 @@ public final class Transaction {
         T run(KeyValueTransaction transaction, ExecutionContext context);
     }
 
+    private static final long MAX_REPETITION_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(1);
 
     private final Connection connection;
@@ -78,6 +80,11 @@ public final class Transaction {
 
     /** Null, or what {@link #rollback} does for the sequences of a submitted commit. */
     private @Nullable Runnable sequenceRollback;
+
+    /** Null, or the submitted execution that {@link #tryRepeatAfterAbort} may repeat. */
+    private @Nullable RecordingTransaction repeatableCommit;
+
+    private @Nullable Long firstAbortNanos;
 
     Transaction(Connection connection, TransactionOptions options) {
         this.connection = connection;
@@ -539,13 +546,19 @@ public final class Transaction {
             if (hasSavepoints) {
                 current.conflictReport.recordSavepoint();
             }
+            CommitGuards guards = connection.createGuards(getUsedRequestId());
+            boolean mayRepeat = retry == null && hasWrites() && executor.mayRepeatAfterAbort(current);
+            if (mayRepeat) {
+                current.retainCatalog();
+            }
             outcome = site.committer.commit(
                     current,
                     context.getTransactionTimestamp(),
                     getRequestKey(),
-                    connection.createGuards(getUsedRequestId()),
+                    mayRepeat ? guards.withoutReleases() : guards,
                     connection,
                     gate);
+            repeatableCommit = mayRepeat ? current : null;
         } catch (WouldBlockException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -563,6 +576,39 @@ public final class Transaction {
         recording = null;
         isEnded = true;
         return outcome;
+    }
+
+    public boolean mayRepeatAfterAbort() {
+        return repeatableCommit != null;
+    }
+
+    /**
+     * Call it only after the commit has failed with 40001. If the schema has changed, and the statements still have the same results,
+     * it returns true, and the transaction is ready for another {@link #commit}. It may block.
+     */
+    public boolean tryRepeatAfterAbort() {
+        RecordingTransaction aborted = Objects.requireNonNull(repeatableCommit);
+        repeatableCommit = null;
+        long nowNanos = site.scheduler.getNanoTime();
+        firstAbortNanos = Objects.requireNonNullElse(firstAbortNanos, nowNanos);
+        if (nowNanos - firstAbortNanos > MAX_REPETITION_NANOS
+                || !site.lease.isCurrent()
+                || !executor.needsReexecution(aborted, ReadMode.BLOCKING)) {
+            return false;
+        }
+        try {
+            recording = executor.tryReexecute(aborted);
+        } catch (SqlException _) {
+            return false; // The commit's own error stands.
+        }
+        if (recording == null) {
+            return false;
+        }
+        snapshotSeqno = recording.getSnapshotSeqno();
+        isEnded = false;
+        isExecutionFinished = false;
+        gate.resetWait();
+        return true;
     }
 
     /** Does the reads that are left at COMMIT, so that the read set is complete. A second call does nothing more. */

@@ -70,6 +70,7 @@ class LockVisibilityTest extends ServerFixture {
                 "SET CONSTRAINTS ALL DEFERRED",
                 "SAVEPOINT s; SELECT 1; ROLLBACK TO s",
                 "DO $$ BEGIN RAISE NOTICE 'start'; END $$",
+                "DO $$ BEGIN EXECUTE 'SELECT set_tenant()'; END $$",
                 "SELECT set_tenant()"
             })
     void lockBeforeTheFirstReadPassesAMigration(String prefix) throws IOException {
@@ -86,7 +87,11 @@ class LockVisibilityTest extends ServerFixture {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SELECT * FROM seats LEFT JOIN coupons c ON c.id = nullif(sold, 0)", "SELECT describe_seat()"})
+            strings = {
+                "SELECT * FROM seats LEFT JOIN coupons c ON c.id = nullif(sold, 0)",
+                "SELECT describe_seat()",
+                "DO $$ DECLARE r text; BEGIN EXECUTE 'SELECT describe' || '_seat()' INTO r; RAISE NOTICE '%', r; END $$"
+            })
     void lockDoesNotPassAChangeOfATableWithoutReads(String query) throws IOException {
         client.queryRows("""
                 CREATE TABLE coupons (id int PRIMARY KEY);

@@ -87,6 +87,9 @@ public interface ExecutionContext extends FunctionContext {
     /** As {@link #reserveWorkingMemory}, before a text that the client has not sent is parsed. */
     default void reserveParserMemory(String text) {}
 
+    /** Announces the text of an EXECUTE in a routine. */
+    default void reportDynamicSql(String text) {}
+
     /** Returns {@link SpillSpace#getThresholdBytes}, or the largest value if nothing may spill. */
     default long getSpillThresholdBytes() {
         return Long.MAX_VALUE;

@@ -580,6 +580,10 @@ public final class Execution implements CatalogContext, ExecutionContext {
         context.reserveParserMemory(text);
     }
 
+    public void reportDynamicSql(String text) {
+        context.reportDynamicSql(text);
+    }
+
     @Override
     public Object getStatementToken() {
         if (statementToken == null) {
