@@ -13,6 +13,6 @@ that only this statement is certified or replayed. At the first different row, a
 
 Failed attempts: none.
 
-Cost: a transaction whose cursor has skipped a row is not replayed. 0.2.0 returned that row.
+Cost: a transaction that [fetches again after an update](bug-replayed-portal-is-not-serializable.md) is not replayed. 0.2.0 replayed it, but skipped no row.
 
 Test: `SuspendedPortalReplayTest`.

@@ -5,6 +5,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.transaction.activity.SessionActivity;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -23,14 +24,18 @@ final class HeapBudget {
 
     private static final long GROWTH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long ENTRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
-    private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_FAILED_EVICTION_COUNT = 3;
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** What the end of the session of client would free. */
+    private record Reservation(ClientContext client, long byteCount) {}
 
     @VisibleForTesting
     volatile long heapBytes = Runtime.getRuntime().maxMemory();
 
     private final SiteServices site;
-    private final Map<RecordingTransaction, Long> reservedBytesByTransaction = new ConcurrentHashMap<>();
+    private final Map<Object, Reservation> reservationsByOwner = new ConcurrentHashMap<>();
 
     /** The heap for which the apply thread waits, or 0. */
     private volatile long awaitedBytes;
@@ -84,11 +89,16 @@ final class HeapBudget {
 
     /** Waits until entry is admitted, or for the timeout. The store must have no unpublished entry. Apply thread only. */
     void awaitAdmission(DecodedEntry entry) {
+        int failedEvictionCount = 0;
         for (long waitNanos = POLL_NANOS;
                 waitNanos < ENTRY_TIMEOUT_NANOS && !tryAdmitEntry(entry);
                 waitNanos += POLL_NANOS) {
-            if (waitNanos % EVICTION_INTERVAL_NANOS == 0) {
-                evictLargestTransaction();
+            if (waitNanos % EVICTION_INTERVAL_NANOS == 0 && isOvercommitted()) {
+                failedEvictionCount = tryEvictLargest() ? 0 : failedEvictionCount + 1;
+                if (failedEvictionCount >= MAX_FAILED_EVICTION_COUNT
+                        && isNegligible(site.store.getReclaimableBytes())) {
+                    break;
+                }
             }
             LockSupport.parkNanos(POLL_NANOS);
             site.store.getWriter().publish(); // Only this drops the written generations.
@@ -105,26 +115,31 @@ final class HeapBudget {
                 && !isNegligible(neededBytes + reservedBytes - getLimitBytes());
     }
 
-    /** Records that the end of the session of transaction would free byteCount. */
-    void recordReservation(RecordingTransaction transaction, long byteCount) {
+    /** Records that owner, a transaction or a {@link StreamingResult} of client, has reserved byteCount. */
+    void recordReservation(Object owner, ClientContext client, long byteCount) {
         if (byteCount >= MIN_LIMITED_BYTES) {
-            reservedBytesByTransaction.put(transaction, byteCount);
+            reservationsByOwner.put(owner, new Reservation(client, byteCount));
         } else {
-            reservedBytesByTransaction.remove(transaction);
+            reservationsByOwner.remove(owner);
         }
     }
 
-    /** Ends the session with the largest open transaction if {@link #isOvercommitted}. An idle one can fail in no other way. */
-    private void evictLargestTransaction() {
-        reservedBytesByTransaction.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .filter(_ -> isOvercommitted())
-                .ifPresent(largest -> terminateSession(largest.getKey(), largest.getValue()));
+    /** Ends the session with the largest reservation, which can fail in no other way while it is idle. Returns whether there is one. */
+    private boolean tryEvictLargest() {
+        // The reservations of sorts are generous, so a cursor ends only beyond this margin.
+        boolean evictsCursors = awaitedBytes + site.memory.getReservedBytes() > getLimitBytes() + heapBytes / 5;
+        var largest = reservationsByOwner.entrySet().stream()
+                .filter(entry -> evictsCursors || entry.getKey() instanceof RecordingTransaction)
+                .max(Comparator.comparingLong(entry -> entry.getValue().byteCount()));
+        largest.ifPresent(entry -> {
+            reservationsByOwner.remove(entry.getKey());
+            terminateSession(entry.getValue().client(), entry.getValue().byteCount());
+        });
+        return largest.isPresent();
     }
 
-    private void terminateSession(RecordingTransaction transaction, long reservedBytes) {
-        reservedBytesByTransaction.remove(transaction);
-        SessionActivity session = site.sessions.findSession(transaction.client.getProcessId());
+    private void terminateSession(ClientContext client, long reservedBytes) {
+        SessionActivity session = site.sessions.findSession(client.getProcessId());
         if (session != null) {
             session.control.terminate(new SqlException(
                             SqlState.OUT_OF_MEMORY,

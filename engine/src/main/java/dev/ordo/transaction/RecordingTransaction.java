@@ -250,6 +250,10 @@ final class RecordingTransaction extends BufferedTransaction {
         setState(state == null ? snapshot : new ComparingReader(snapshot, state));
     }
 
+    void recordResultReservation(StreamingResult result, long byteCount) {
+        site.heapBudget.recordReservation(result, client, byteCount);
+    }
+
     boolean hasStreamingResults() {
         return streamingResultCount > 0;
     }
@@ -509,7 +513,7 @@ final class RecordingTransaction extends BufferedTransaction {
         if (byteCount < reservedByteCount) {
             site.memory.release(reservedByteCount - byteCount);
             reservedByteCount = byteCount;
-            site.heapBudget.recordReservation(this, 0);
+            site.heapBudget.recordReservation(this, client, 0);
         }
     }
 
@@ -836,7 +840,7 @@ final class RecordingTransaction extends BufferedTransaction {
             return false;
         }
         reservedByteCount += missingByteCount + RESERVATION_BYTES;
-        site.heapBudget.recordReservation(this, reservedByteCount);
+        site.heapBudget.recordReservation(this, client, reservedByteCount);
         return true;
     }
 

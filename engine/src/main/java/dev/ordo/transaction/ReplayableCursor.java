@@ -16,10 +16,12 @@ public final class ReplayableCursor {
     private final QueryResult plainResult;
     private final List<Read> droppedReads = new ArrayList<>();
     private boolean hasDiverged;
+    private final int firstStepIndex;
 
     ReplayableCursor(RecordingTransaction transaction, QueryResult plainResult) {
         this.transaction = transaction;
         this.plainResult = plainResult;
+        this.firstStepIndex = transaction.getStepCount();
     }
 
     /** Runs work of the cursor, and takes its reads out of the read set unless the cursor has diverged. */
@@ -40,14 +42,24 @@ public final class ReplayableCursor {
 
     /** Must get each row that the client receives, and null at the end. */
     public void compareRow(@Nullable Object @Nullable [] row) {
-        if (!hasDiverged && !Arrays.deepEquals(row, plainResult.nextRow())) {
+        if (!hasDiverged
+                && (!Arrays.deepEquals(row, plainResult.nextRow()) || (row != null && followsReplayableUpdate()))) {
             restoreReads();
         }
     }
 
+    /** In replay such a statement may change other rows, which the cursor would then have skipped. */
+    private boolean followsReplayableUpdate() {
+        return transaction.getSteps().stream()
+                .skip(firstStepIndex)
+                .map(RecordingTransaction.StepEnd::statement)
+                .anyMatch(captured -> captured != null && !captured.statement().isReadOnly());
+    }
+
     private void restoreReads() {
         hasDiverged = true;
-        transaction.disableReplay("a cursor with a locking clause has skipped a row, or has no repeatable result");
+        transaction.disableReplay(
+                "a cursor with a locking clause was fetched after an update, or has no repeatable result");
         droppedReads.forEach(transaction::restoreRead);
         droppedReads.clear();
     }

@@ -35,7 +35,7 @@ final class StreamingResult implements StatementResult {
         this.memory = memory;
         this.openResults = openResults;
         this.visibleWriteCount = owner.getWriteCount();
-        this.reservedByteCount = context.takeReservedByteCount();
+        takeReservation();
         openResults.add(this);
         owner.countStreamingResults(1);
     }
@@ -56,7 +56,7 @@ final class StreamingResult implements StatementResult {
             throw StatementExecutor.createSnapshotExpiredError(e);
         } finally {
             owner.setVisibleWriteCount(Integer.MAX_VALUE);
-            reservedByteCount += context.takeReservedByteCount();
+            takeReservation();
         }
     }
 
@@ -81,8 +81,17 @@ final class StreamingResult implements StatementResult {
         source.close();
         memory.release(reservedByteCount);
         reservedByteCount = 0;
+        owner.recordResultReservation(this, 0);
         if (openResults.remove(this)) {
             owner.countStreamingResults(-1);
+        }
+    }
+
+    private void takeReservation() {
+        long byteCount = context.takeReservedByteCount();
+        if (byteCount != 0) {
+            reservedByteCount += byteCount;
+            owner.recordResultReservation(this, reservedByteCount);
         }
     }
 }

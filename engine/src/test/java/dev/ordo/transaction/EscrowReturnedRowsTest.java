@@ -167,4 +167,16 @@ class EscrowReturnedRowsTest {
         client.commit();
         assertThat(client.run("SELECT sold FROM events WHERE id = 2")).containsExactly("5");
     }
+
+    @Test
+    void triggerDerivesOneCounterFromAnother() {
+        client.run("ALTER TABLE events ADD available int DEFAULT 90");
+        client.run("ALTER TABLE events ALTER available SET (escrow = unchecked)");
+        client.run(
+                "CREATE FUNCTION count_seats() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.available := 100 - NEW.sold; RETURN NEW; END'");
+        client.run("CREATE TRIGGER count_seats BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION count_seats()");
+        resetBesideSale("SELECT * FROM events WHERE id = 2");
+        client.commit();
+        assertThat(client.run("SELECT available FROM events WHERE id = 2")).containsExactly("95");
+    }
 }

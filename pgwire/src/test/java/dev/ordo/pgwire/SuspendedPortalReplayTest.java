@@ -32,8 +32,8 @@ class SuspendedPortalReplayTest extends ServerFixture {
     @ValueSource(strings = {"", "LIMIT 2"})
     void openPortalIsReplayed(String limit) throws IOException {
         openPortal("SELECT id FROM seats ORDER BY id " + limit + " FOR UPDATE");
-        client.queryRows("UPDATE seats SET sold = sold + 1 WHERE id = 1");
         assertThat(client.execute("p", 1).sync()).contains("D:2");
+        client.queryRows("UPDATE seats SET sold = sold + 1 WHERE id = 1");
         otherClient.queryRows("UPDATE seats SET sold = sold + 1");
         assertThat(client.queryRows("COMMIT; SELECT sold FROM seats")).containsExactly("2", "1", "1");
     }
@@ -53,6 +53,15 @@ class SuspendedPortalReplayTest extends ServerFixture {
         client.queryRows("DELETE FROM seats WHERE id = 2");
         assertThat(client.execute("p", 0).sync()).contains("D:3|0");
         otherClient.queryRows("UPDATE seats SET sold = 1 WHERE id = 3");
+        assertThat(client.query("COMMIT")).startsWith("E:40001");
+    }
+
+    @Test
+    void replayCannotChangeARowThatWasFetchedLater() throws IOException {
+        openPortal("SELECT id FROM seats ORDER BY id FOR UPDATE");
+        client.queryRows("UPDATE seats SET sold = 1 WHERE id = (SELECT coalesce(max(id), 1) FROM bookings)");
+        assertThat(client.execute("p", 1).sync()).contains("D:2");
+        otherClient.queryRows("INSERT INTO bookings VALUES (2)");
         assertThat(client.query("COMMIT")).startsWith("E:40001");
     }
 }

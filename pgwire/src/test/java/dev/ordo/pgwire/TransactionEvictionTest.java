@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,5 +25,16 @@ class TransactionEvictionTest extends ServerFixture {
                 .untilAsserted(() -> assertThat(client.queryRows(
                                 "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'"))
                         .containsExactly(expectedSessionCount));
+    }
+
+    @Test
+    void endsTheSessionOfACursorThatLeavesNoHeap() throws IOException {
+        client.queryRows("CREATE TABLE notes (body text)");
+        otherClient.queryRows(
+                "BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT repeat('x', 10000) || n FROM generate_series(1, 600) n ORDER BY 1");
+        server.engine.setHeapBytes(10 << 20);
+        client.queryRows(INSERT);
+
+        assertThat(otherClient.readUntil(WireClient.END_OF_STREAM)).contains("E:53200");
     }
 }

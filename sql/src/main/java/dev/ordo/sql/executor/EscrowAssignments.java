@@ -8,6 +8,7 @@ import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import java.math.BigDecimal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the write of an escrow column that the client has read into the addition of its difference. */
@@ -65,10 +66,25 @@ final class EscrowAssignments {
         for (int columnIndex = 0; columnIndex < oldRow.length; columnIndex++) {
             if (isRead(table.columns().get(columnIndex))
                     && !execution.usesOldBehavior("a BEFORE trigger after a read of an escrow column")
-                    && !areEqual(toDecimal(assignedRow[columnIndex]), toDecimal(newRow[columnIndex]))) {
+                    && !areEqual(toDecimal(assignedRow[columnIndex]), toDecimal(newRow[columnIndex]))
+                    && !changesOnlyOtherCounters(assignedRow, columnIndex)) {
                 execution.denyReplay("a BEFORE trigger that assigns an escrow column");
             }
         }
+    }
+
+    /** Returns whether assignedRow changes only read escrow columns, and one besides derivedIndex. A trigger then has no outdated input. */
+    private boolean changesOnlyOtherCounters(@Nullable Object[] assignedRow, int derivedIndex) {
+        boolean changesOtherCounter = false;
+        for (int columnIndex = 0; columnIndex < oldRow.length; columnIndex++) {
+            if (!Objects.deepEquals(oldRow[columnIndex], assignedRow[columnIndex])) {
+                if (!isRead(table.columns().get(columnIndex))) {
+                    return false;
+                }
+                changesOtherCounter |= columnIndex != derivedIndex;
+            }
+        }
+        return changesOtherCounter;
     }
 
     private @Nullable Object computeValue(int columnIndex, Scalar expression, Frame frame) {

@@ -580,6 +580,7 @@ public final class Execution implements CatalogContext, ExecutionContext {
         context.reserveParserMemory(text);
     }
 
+    @Override
     public void reportDynamicSql(String text) {
         context.reportDynamicSql(text);
     }
