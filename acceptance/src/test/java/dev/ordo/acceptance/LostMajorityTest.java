@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.ordo.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,19 @@ class LostMajorityTest {
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(recoverMajority(sites, false))
                             .contains("sites [2, 3] answer this machine and are active"));
+
+            await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+                try (var connection = sites.connect(2);
+                        var statement = connection.createStatement()) {
+                    statement.execute("ALTER ROLE ordo PASSWORD 'changed'");
+                } catch (SQLException e) {
+                    assertThat(e.getSQLState()).isEqualTo("28P01"); // An earlier attempt has committed.
+                }
+            });
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(recoverMajority(sites, false))
+                            .contains(
+                                    "sites [2, 3] answer this machine with errors", "password authentication failed"));
 
             sites.getCluster().killSite(2);
             sites.getCluster().killSite(3);

@@ -9,7 +9,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,13 +20,14 @@ import java.util.concurrent.Executors;
 final class LostSiteCheck {
     private static final String UNDEFINED_FUNCTION = "42883";
     private static final String WRONG_STATE = "55000";
+    private static final String CONNECTION_EXCEPTION_CLASS = "08";
 
     /** Another machine may have taken a lost site's address, and must not get the password in clear text. */
     private static final String PROBE_PARAMETERS = "requireAuth=scram-sha-256&connectTimeout=5&socketTimeout=5";
 
     private LostSiteCheck() {}
 
-    /** Throws if a site that survivor would remove belongs to a working majority. */
+    /** Throws if a site that survivor would remove may belong to a working majority. */
     static void checkSitesAreLost(ConnectionOptions survivor) throws IOException, SQLException {
         String addressLines;
         try {
@@ -37,11 +40,18 @@ final class LostSiteCheck {
         }
         Endpoint endpoint = survivor.getEndpoint();
         Set<Integer> activeSiteIds = new ConcurrentSkipListSet<>();
+        Map<Integer, String> errorsBySiteId = new ConcurrentSkipListMap<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (SiteAddress address : parseAddresses(addressLines)) {
                 executor.execute(() -> {
-                    if (isActive(address, endpoint)) {
-                        activeSiteIds.add(address.id());
+                    try {
+                        if (isActive(address, endpoint)) {
+                            activeSiteIds.add(address.id());
+                        }
+                    } catch (SQLException e) {
+                        if (!String.valueOf(e.getSQLState()).startsWith(CONNECTION_EXCEPTION_CLASS)) {
+                            errorsBySiteId.put(address.id(), String.valueOf(e.getMessage()));
+                        }
                     }
                 });
             }
@@ -50,6 +60,13 @@ final class LostSiteCheck {
             throw new SQLException(
                     "sites %s answer this machine and are active, so a recovery would split the cluster; repair the links, or stop those sites"
                             .formatted(activeSiteIds),
+                    WRONG_STATE);
+        }
+        if (!errorsBySiteId.isEmpty()) {
+            throw new SQLException(
+                    ("sites %s answer this machine with errors, so they may be active: %s; stop them, or call"
+                                    + " ordo_recover_majority directly if other servers have their addresses")
+                            .formatted(errorsBySiteId.keySet(), errorsBySiteId),
                     WRONG_STATE);
         }
     }
@@ -63,7 +80,7 @@ final class LostSiteCheck {
     }
 
     /** Connects with the credentials and the URL parameters of survivor. */
-    private static boolean isActive(SiteAddress address, Endpoint survivor) {
+    private static boolean isActive(SiteAddress address, Endpoint survivor) throws SQLException {
         int queryIndex = survivor.url().indexOf('?');
         String url = "jdbc:postgresql://%s/ordo?%s%s"
                 .formatted(
@@ -79,8 +96,6 @@ final class LostSiteCheck {
             try (ResultSet result = statement.executeQuery()) {
                 return result.next();
             }
-        } catch (SQLException _) {
-            return false;
         }
     }
 }
