@@ -10,6 +10,6 @@ Cause: Debezium then queries the catalog, reads `pg_current_wal_lsn()`, reads th
 
 Fix: the function moves the snapshot to the latest state if the reads so far allow it, and gives the snapshot's position.
 
-Failed attempts: none. Cost: the position stays fixed in a transaction whose snapshot cannot move, such as a read-only one.
+Failed attempts: at first, a query of `pg_replication_slots` got that position too, and showed a negative lag; it now gets the latest one. Cost: elsewhere the position stays fixed in a transaction whose snapshot cannot move, such as a read-only one.
 
 Test: `ConsumerSnapshotTest.transactionSeesEveryCommitBeforeItsPosition`.

@@ -111,6 +111,7 @@ final class OriginContext implements ExecutionContext {
     private @Nullable Runnable sequenceRestoration;
     private @Nullable PreparedSql runningStatement;
     private boolean hasCalledSiteFunction;
+    private boolean hasReadSlots;
     private boolean hasQueriedCatalog;
     private boolean hasOutermostModification;
     private boolean hasModification;
@@ -163,6 +164,7 @@ final class OriginContext implements ExecutionContext {
         sequenceRestoration = null;
         runningStatement = null;
         hasCalledSiteFunction = false;
+        hasReadSlots = false;
         hasQueriedCatalog = false;
         hasOutermostModification = false;
         hasModification = false;
@@ -469,7 +471,8 @@ final class OriginContext implements ExecutionContext {
             recording.tryMoveSnapshot(ReadMode.BLOCKING);
         }
         Snapshot snapshot = findSnapshot();
-        return snapshot != null
+        // The slots' positions, with which a monitor compares this one, are those of the latest state.
+        return snapshot != null && !hasReadSlots
                 ? StreamLog.readEndPosition(snapshot)
                 : new ReplicationSlots(connection.site, connection.client).readEndPosition();
     }
@@ -922,6 +925,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public List<@Nullable Object[]> readSiteRelation(String name) {
+        hasReadSlots |= name.equals(SlotAdministration.RELATION_NAME);
         replayObstacle = "it reads " + name;
         requireWorker();
         return SiteRelations.readRows(name, this);

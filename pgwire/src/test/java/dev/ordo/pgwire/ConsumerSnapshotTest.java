@@ -36,9 +36,11 @@ class ConsumerSnapshotTest extends ServerFixture {
         assertThat(client.queryRows("SELECT count(*) FROM seats")).containsExactly(isAfterInsert ? "2" : "1");
     }
 
-    @Test
-    void positionAdvancesForAMonitorThatNeverCommits() throws IOException {
-        client.queryRows("BEGIN; SELECT pg_current_wal_lsn() - confirmed_flush_lsn FROM pg_replication_slots");
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN", "BEGIN READ ONLY", "BEGIN; SELECT FROM seats"})
+    void positionAdvancesForAMonitorThatNeverCommits(String statements) throws IOException {
+        client.queryRows(statements);
+        client.queryRows("SELECT pg_current_wal_lsn() - confirmed_flush_lsn FROM pg_replication_slots");
         otherClient.queryRows("INSERT INTO seats VALUES (2, 0)");
 
         assertThat(client.queryRows(READ_POSITION + " FROM pg_replication_slots"))
