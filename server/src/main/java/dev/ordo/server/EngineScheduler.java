@@ -1,9 +1,15 @@
 package dev.ordo.server;
 
 import dev.ordo.coordinator.Scheduler;
+import dev.ordo.storage.ThreadPriority;
 
 /** Runs the engine's batches on the protocol thread, which sends them, and its other tasks on the timer thread. */
 record EngineScheduler(SystemScheduler timer, ProtocolThread protocolThread) implements Scheduler {
+    EngineScheduler {
+        // The timer renews the lease, and completes commits while the apply thread is busy.
+        timer.schedule(ThreadPriority::raisePriority, 0);
+    }
+
     @Override
     public long getNanoTime() {
         return timer.getNanoTime();
