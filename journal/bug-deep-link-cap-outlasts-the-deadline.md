@@ -13,3 +13,6 @@ Fix: none is known. Sent bytes cannot be withdrawn from a connection.
 Failed attempts: see the sudden cap.
 
 Test: `OpenNetworkBugsTest.answersInTimeAfterAFallToAFortieth`, which is expected to fail.
+
+A bridge that forms on links with under a third to spare has the same effect in the simulation, also at 36ccae7, because relaying triples their load:
+`ReroutingScenarioTest.answersInTimeAcrossABridgeWithoutSpareBandwidth`, which is expected to fail too.

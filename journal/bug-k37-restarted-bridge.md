@@ -22,4 +22,8 @@ Cost: a site that serves a long log repair gives it priority over queries.
 
 Test: `BridgeScenarioTest.losesNoFrameWhenBridgePausesBriefly`, `RaceTest.passesRequestOfSequencerToOrigin` and `PayloadGapTest`. The priority has no test, since it needs a
 privilege. With it, the slowest answer behind a bridge on one core took 0.8 s instead of 2.1 s, in one run each.
-A later run, with the new congestion control and on a busier machine, took 1.8 s, and refused 6% of the requests with 53000. That remainder has no test.
+
+What remains: with [the fix for a forming bridge](bug-k36-bridge-forms-and-heals.md), about half of the restarts pass. In the others, answers take up to 1.8 s, and some are 53000.
+The bridge's core is saturated: its uncompiled protocol thread takes 45% of it, waits for it as long, and stalls for up to 0.3 s on the collector. The far sites
+then see a real queue. Raising the priority of the collector, the compilers or the client loops did not help.
+`ReroutingScenarioTest.refusesNothingBehindARestartedBridge` models such a bridge, and is expected to fail.

@@ -97,8 +97,8 @@ their p99 from 1,697 to 1,483 ms. The 3,189 itself was a site three links from t
 
 Tried without gain: a shorter wait for the ranks after a site was ineligible only briefly. It split more votes.
 
-`electsThroughHubWhoseDiskIsStalled` first asked for 1.5 s, failed, and now asks for P4's 3 s. The first target is still
-missed, at 1,598 ms. If relays do not count for a sequencer, the test fails, because commits do not resume.
+`electsThroughHubWhoseDiskIsStalled` first asked for 1.5 s, and took 1,598 ms. It now checks that target beside P4's 3 s, and
+takes 1,402 ms. If relays do not count for a sequencer, the test fails, because commits do not resume.
 
 Two faults in a row still cost two failovers, about 1.4 s. A shorter failure timeout would cut that, at the price of view
 changes on busy machines.

@@ -4,11 +4,26 @@ A reviewer who wrote none of these tests read each change through ca90350, and c
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The `overload` scenario | Since a7389d8, its statement is costly only in replay | A less strict workload. The original is not restored |
+| The `overload` scenario | Since a7389d8, its statement is costly only in replay | A less strict workload. `CostlyUpdateOverloadTest` restores the original in simulated time, with a model of the workers' queue. It passes if workers have a core, and is expected to fail if three sites share two: clients then wait 1 s for workers, and only 2 s are refused |
 | `view-change-crash` | A window of 16 MB, and a follower that is cut off first | As strict: both restore the original's conditions. The default window is untested |
-| `electsThroughHubWhoseDiskIsStalled` | 3 s instead of a draft's 1.5 s | Less strict. Not restored |
-| The slower site's share in `ContentionTest` | A sixth instead of a draft's fifth | Less strict. Not restored |
+| `electsThroughHubWhoseDiskIsStalled` | 3 s instead of a draft's 1.5 s | Less strict. Restored, and [passes after a fix](bug-lost-payloads-are-fetched-slowly.md) |
+| The slower site's share in `ContentionTest` | A sixth instead of a draft's fifth | Less strict. Restored, and passes |
 | The pauses in `ContentionTest` | 100 instead of 40 | Stricter |
 | `keepsTheBoundWhenALateCommitWaitsForACutOffAttachedSite` | Another schedule; the original is a test of its own | As strict |
-| `TimestampOrderTest` | Other bounds for a changed algorithm, in f939697 | Less strict by 1 to 3 ms at five sites, and stricter at four. Not restored |
+| `TimestampOrderTest` | Other bounds for a changed algorithm, in f939697 | Less strict by 1 to 3 ms at five sites, and stricter at four. `commitsInTwoOneWayDelays` restores the upper bounds, and is expected to fail, by 1 to 2 ms at four sites. Meeting them would make every commit depend on all nine sites again |
 | All changes since 784a217 | Expected failures became plain tests, and cases were added | No limit, timing, workload or seed is less strict |
+
+## Tests that had not been seen to fail
+
+- `ReplayableSyntaxTest` fails when a parser gets a new keyword.
+- `SegmentedLogTest.recoveredTailIsDurableIfItWasOnlyInPageCache` fails without `TailRewrite.rewriteRecords`.
+
+## Failures on busy machines
+
+`FaultToleranceTest` checks the 3 s bound in real time, so it needs its cores. It passes on two cores of its own. It failed once at a load average of 136 on 32 cores,
+with one answer of 3.7 s; commits had stalled for 2.6 s before the first fault. The earlier failures, whose logs are lost, occurred on busy machines too.
+
+## A suspicion that broke no promise
+
+`UpstreamLink` drops a payload that has queued for 4 s. Its client gets 40003, or 40001 once a later payload is applied. `ReplicaTable` then ignores any copy, so both
+outcomes are true: `ReplicaGuaranteesTest.commitThatWasReportedAsDroppedHasNoEffectWhenItIsSentAgain`.

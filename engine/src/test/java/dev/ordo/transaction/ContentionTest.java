@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static dev.ordo.transaction.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -201,6 +202,25 @@ class ContentionTest {
 
         assertThat(cluster.getSite(3).engine.isCurrent()).isTrue();
         assertThat(IntStream.of(results.commitCounts).sum()).isGreaterThan(2000 * 12 * 3 / 4);
+    }
+
+    /** On one core, the logins that follow the first lease take most of the time of the cold apply thread. */
+    @Test
+    void keepsTheLeaseOfARestartedSiteWhileItsClientsReconnect() {
+        long seqno = cluster.getSite(3).engine.getAppliedSeqno();
+        offerUpdates(1, Duration.ofSeconds(1));
+        cluster.getSite(3).restartAt(seqno);
+        cluster.getSite(3).applyNanosPerMessage = 250_000;
+        cluster.runUntil(cluster.getSite(3).engine::isReady);
+
+        cluster.getSite(3).applyNanosPerMessage *= 4;
+        offerUpdates(1, Duration.ofSeconds(4));
+
+        assertStillFails(
+                "isCurrent",
+                () -> assertThat(cluster.getSite(3).engine.isCurrent())
+                        .as("isCurrent")
+                        .isTrue());
     }
 
     @ParameterizedTest

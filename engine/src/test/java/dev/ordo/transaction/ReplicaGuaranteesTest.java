@@ -2,6 +2,7 @@ package dev.ordo.transaction;
 
 import static dev.ordo.transaction.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.statemachine.Message;
@@ -118,6 +119,22 @@ class ReplicaGuaranteesTest {
 
         replica.setCutOff(true);
         cluster.runFor(RUN_END_DELAY.multipliedBy(3));
+        assertThat(atSite.run(READ)).containsExactly("0");
+    }
+
+    /** A link drops a payload that has queued for too long, and may still send it to its next upstream. */
+    @Test
+    void commitThatWasReportedAsDroppedHasNoEffectWhenItIsSentAgain() {
+        atReplica.execute(INCREMENT);
+        replica.submitDelayNanos = Duration.ofSeconds(5).toNanos();
+        cluster.schedule(Duration.ofMillis(50).toNanos(), () -> replica.submitDelayNanos = 0);
+
+        assertThatThrownBy(atReplica::commit)
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.code()).isEqualTo("40001"));
+        cluster.runFor(Duration.ofSeconds(6));
+
+        assertThat(isRunAdmitted()).isTrue();
         assertThat(atSite.run(READ)).containsExactly("0");
     }
 

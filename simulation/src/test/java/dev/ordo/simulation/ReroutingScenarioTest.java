@@ -2,10 +2,12 @@ package dev.ordo.simulation;
 
 import static dev.ordo.simulation.EventLoop.MILLISECOND;
 import static dev.ordo.simulation.EventLoop.SECOND;
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.simulation.SlowLinkScenario.Bottleneck;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +24,35 @@ class ReroutingScenarioTest {
         scenario.runFor(3 * SECOND);
 
         assertCommitsWithin(800, bridgeId);
+    }
+
+    /** A site that has just restarted on one core handles frames slowly, and waits for that core half of the time. */
+    @Test
+    void refusesNothingBehindARestartedBridge() {
+        startLoad();
+        SimulatedSite bridge = scenario.cluster.getSite(3);
+        bridge.receiveNanosPerByte = 200;
+
+        formBridge(3, List.of(4, 5));
+        for (int round = 0; round < 15; round++) {
+            bridge.pausedUntilNanos = scenario.loop.getNowNanos() + scenario.loop.random.nextLong(400 * MILLISECOND);
+            scenario.runFor(400 * MILLISECOND);
+        }
+
+        assertStillFails("Answer[", () -> assertCommitsWithin(1300, 3));
+    }
+
+    /** The relayed frames triple the load on the bridge's links. */
+    @Test
+    void answersInTimeAcrossABridgeWithoutSpareBandwidth() {
+        startLoad();
+        scenario.runWithCap(5.5, 1);
+        scenario.assertOnlyOverloadErrors();
+
+        formBridge(3, List.of(4, 5));
+        scenario.runFor(5 * SECOND);
+
+        assertStillFails("Answer[", scenario::assertOnlyOverloadErrors);
     }
 
     private void startLoad() {
