@@ -1,25 +1,23 @@
 # A generated key column stops a subscriber
 
-Status: open; fixed for a subscription with an initial copy
+Status: open
 
 Found by: the independent test of the change stream at 13a8d40.
 
-Symptom: a subscriber with the same table definition refused the table: "missing replicated column".
+Symptom: a subscriber with the same table definition refuses the table: "missing replicated column".
 
 Cause: generated columns of the primary key are sent, so that an update or a deletion names its row. PostgreSQL 15 refuses a relation that
-names one of its generated columns, and a subscriber with a plain column needs the value. The protocol does not tell which kind it is.
+names a generated column. Without that column it accepts insertions, but refuses each update and deletion, also under `REPLICA IDENTITY
+FULL`. It stops in the same way behind a PostgreSQL publisher, so no stream can serve that definition.
 
-Fix: the initial copy tells. The first kind abandons it before COPY, so `GeneratedKeyDetector` alternately shows and hides the column. After
-the same results twice, the copy runs without it, and the subscription's slot records that its stream omits it too.
+Fix: none is possible. The subscriber declares a plain column, which [its initial copy](bug-initial-copy-omits-generated-key.md) fills too.
 
-What remains: with `copy_data = false` or below cluster version 4, nothing is recorded. Nor is it if one role and host stream the table from
-two slots, because a copy does not name its subscription. An update or deletion still needs a replica identity without that column at the
-subscriber, as behind a PostgreSQL publisher.
+Failed attempt: [omitting the column](bug-omitted-generated-key-stops-subscriber.md). Omitting it only after a subscriber has failed was
+rejected: the protocol does not tell why one disconnects, and one with a plain, nullable column would silently store NULL.
 
-Failed attempt: [omitting the column for all](bug-omitted-generated-key-stops-subscriber.md). Omitting it after a failure of the stream was
-rejected: any conflict looks the same, and a plain, nullable column would silently get NULL.
+Second failed attempt: the initial copy alternately showed and hid the column, and the subscription's slot recorded a refusal that
+repeated. Both kinds of subscriber then worked, also under load and after a failover. It was reverted, because a copy names neither its
+subscription nor why it ends: an independent test made it mark another subscriber's slot, which then silently stored NULL.
 
-Cost: three failed attempts of that table's copy, 15 s by default.
-
-Test: `ChangeSenderTest.omitsAGeneratedKeyOnlyIfTheInitialCopyHasRefusedItTwice`, and `omitsAGeneratedKeyColumnThatOtherColumnsDetermine`,
-which has no initial copy and is expected to fail.
+Test: `ChangeSenderTest.sendsAGeneratedColumnOfThePrimaryKey`, and `omitsAGeneratedKeyColumnThatOtherColumnsDetermine`, which is expected to
+fail.

@@ -10,6 +10,6 @@ Cause: the stream sends that column, but the copy asks only for those that `pg_a
 
 Fix: `ExportView` shows it as an ordinary column to a replication connection.
 
-Cost: a subscriber that declares it as generated needs [further attempts](bug-generated-key-stops-subscriber.md).
+Cost: a subscriber that declares it as generated now stops at the copy, and not at the first change.
 
 Test: `RestoreOrderTest.initialCopyOfASubscriberHasTheGeneratedColumnsOfThePrimaryKey`.

@@ -2,7 +2,6 @@ package dev.ordo.session;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
-import com.google.common.collect.Sets;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.session.replication.RelationEncoder;
 import dev.ordo.session.replication.ReplicationCommand;
@@ -84,9 +83,6 @@ public final class ChangeSender {
     private final Set<Integer> redefinedTableOids = new HashSet<>();
 
     private final Set<Integer> rekeyedTableOids = new HashSet<>();
-
-    /** The tables that are sent without their generated key columns. */
-    private Set<Integer> omittingTableOids = Set.of();
 
     private ByteWriter message = new ByteWriter();
 
@@ -228,9 +224,6 @@ public final class ChangeSender {
                 Cursor parts = StreamLog.scanParts(snapshot, readPosition)) {
             checkCatalog(snapshot);
             lease.readSlot(snapshot);
-            Set<Integer> currentOids = SlotTable.read(snapshot).getOmittingTableOids(command.slotName());
-            Sets.symmetricDifference(omittingTableOids, currentOids).forEach(this::forgetDefinition);
-            omittingTableOids = currentOids;
             long batchEndPosition = readPosition + MAX_BATCH_BYTES;
             while (!context.writer.isFull() && readPosition < batchEndPosition) {
                 if (!parts.next()) {
@@ -417,7 +410,6 @@ public final class ChangeSender {
                             snapshot, slots.loadCatalog(snapshot), command.publicationNames(), transactionStart),
                     command.isBinary(),
                     rekeyedTableOids.contains(tableOid),
-                    !omittingTableOids.contains(tableOid),
                     block.valueContext);
             encodersByOid.put(tableOid, encoder);
             cachedLabelCount += encoder.countEnumLabels();

@@ -84,9 +84,6 @@ final class CopyCommands {
     }
 
     private void startCopyOut(Copy copy, Portal portal, ReadMode mode) {
-        if (context.initialCopy != null && copy.table() != null) {
-            context.initialCopy.prepareCopy(block.getCatalog(), copy.table(), mode);
-        }
         PreparedSql query = copy.query() != null
                 ? preparer.prepareSql(ScriptStatement.of(copy.query()), List.of(), mode)
                 : block.getTransaction().prepare(getTableQuery(copy, portal), List.of(), mode);

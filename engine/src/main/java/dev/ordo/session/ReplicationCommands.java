@@ -10,7 +10,6 @@ import dev.ordo.sql.type.Lsns;
 import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.StreamLog;
 import dev.ordo.storage.ReadMode;
-import dev.ordo.transaction.GeneratedKeyDetector;
 import dev.ordo.transaction.ReplicationSlots;
 import dev.ordo.transaction.SharedSnapshot;
 import dev.ordo.transaction.SlotLease;
@@ -94,9 +93,6 @@ final class ReplicationCommands {
             slots.storePosition(lease, position);
             if (command.snapshotAction() == SnapshotAction.USE) {
                 block.getTransaction().importSnapshot(snapshot);
-                context.initialCopy = GeneratedKeyDetector.isCopySlot(command.slotName())
-                        ? new InitialCopy(context, command.slotName())
-                        : null;
             } else if (command.snapshotAction() == SnapshotAction.EXPORT) {
                 exportedSnapshotName = context.engine.getExportedSnapshots().exportSnapshot(snapshot);
             }
@@ -134,9 +130,6 @@ final class ReplicationCommands {
                 : slots.acquireSlot(command.slotName(), command.position());
         streamLease = lease;
         sender = new ChangeSender(context, block, slots, lease, command);
-        context.engine
-                .getGeneratedKeyDetector()
-                .recordStream(command.slotName(), context.activity.identity, command.publicationNames());
         context.writer.writeCopyBothResponse();
         block.releaseOutput();
         return Suspension.OUTPUT;

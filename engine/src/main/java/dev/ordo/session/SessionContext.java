@@ -35,9 +35,6 @@ final class SessionContext implements ClientContext {
     final SessionMemory memory;
     boolean isReplication;
 
-    @Nullable
-    InitialCopy initialCopy;
-
     private final String userName;
     private final SessionRoles roles;
 
@@ -188,9 +185,6 @@ final class SessionContext implements ClientContext {
 
     @Override
     public ExportView.@Nullable Client findExportClient() {
-        if (initialCopy != null && initialCopy.attempt.hidesColumns()) {
-            return null;
-        }
         return isReplication ? ExportView.Client.SUBSCRIBER : settings.isDumping() ? ExportView.Client.PG_DUMP : null;
     }
 

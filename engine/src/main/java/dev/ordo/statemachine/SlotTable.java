@@ -1,7 +1,5 @@
 package dev.ordo.statemachine;
 
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
 import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.error.SqlException;
@@ -16,7 +14,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +23,6 @@ public final class SlotTable {
     public static final long LEASE_MILLIS = 4000;
 
     private static final int FORMAT_VERSION = 1;
-
-    /** Adds {@link #omittingTableOids}, and is written only if there are any. */
-    private static final int OMISSION_FORMAT_VERSION = 2;
-
     private static final int MAX_SLOT_COUNT = 64;
     private static final long TEMPORARY_SLOT_TIMEOUT_MILLIS = 60_000;
 
@@ -56,10 +49,7 @@ public final class SlotTable {
         RELEASE,
         /** Confirms a position of a free slot. */
         ADVANCE,
-        DROP,
-        /** The stream omits the generated key columns of the table whose oid stands in place of the position. */
-        OMIT_GENERATED_KEY,
-        SEND_GENERATED_KEY;
+        DROP;
 
         boolean isCreation() {
             return this == CREATE || this == CREATE_TEMPORARY;
@@ -109,10 +99,6 @@ public final class SlotTable {
     }
 
     private final Map<String, Slot> slotsByName = new TreeMap<>();
-
-    /** By slot name, the tables whose generated key columns are not sent. */
-    private final SetMultimap<String, Integer> omittingTableOids = TreeMultimap.create();
-
     long retentionBytes = 4L << 30;
 
     /** The log holds every transaction that ends after this position. */
@@ -139,45 +125,29 @@ public final class SlotTable {
         SlotTable table = new SlotTable();
         if (value != null) {
             ByteReader in = new ByteReader(value);
-            int version = in.readByte();
-            boolean hasOmissions = version != FORMAT_VERSION;
-            if (hasOmissions) {
-                MessageCodec.checkVersion("slot table", version, OMISSION_FORMAT_VERSION);
-            }
+            MessageCodec.checkVersion("slot table", in.readByte(), FORMAT_VERSION);
             table.retentionBytes = in.readVarLong();
             table.startPosition = in.readVarLong();
             table.endPosition = in.readVarLong();
             while (in.hasRemaining()) {
-                Slot slot = new Slot(
+                table.putSlot(new Slot(
                         in.readString(),
                         in.readBoolean(),
                         in.readVarLong(),
                         in.readBoolean(),
                         in.readLong(),
-                        in.readVarLong());
-                table.putSlot(slot);
-                for (int count = hasOmissions ? in.readVarInt() : 0; count > 0; count--) {
-                    table.omittingTableOids.put(slot.name, in.readVarInt());
-                }
+                        in.readVarLong()));
             }
         }
         return table;
     }
 
     void write(StoreWriter writer) {
-        omittingTableOids.keySet().retainAll(slotsByName.keySet());
-        boolean hasOmissions = !omittingTableOids.isEmpty();
-        ByteWriter out = new ByteWriter()
-                .writeByte(hasOmissions ? OMISSION_FORMAT_VERSION : FORMAT_VERSION)
-                .writeVarLong(retentionBytes);
+        ByteWriter out = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(retentionBytes);
         out.writeVarLong(startPosition).writeVarLong(endPosition);
         for (Slot slot : slotsByName.values()) {
             out.writeString(slot.name).writeBoolean(slot.isTemporary).writeVarLong(slot.confirmedPosition);
             out.writeBoolean(slot.isLost).writeLong(slot.ownerToken).writeVarLong(slot.leaseEndMillis);
-            if (hasOmissions) {
-                out.writeVarInt(omittingTableOids.get(slot.name).size());
-                omittingTableOids.get(slot.name).forEach(out::writeVarInt);
-            }
         }
         writer.put(SystemKeys.SLOT_TABLE, out.toByteArray());
     }
@@ -214,11 +184,6 @@ public final class SlotTable {
         return slot;
     }
 
-    /** Returns the tables whose generated key columns the stream of the slot omits. */
-    public Set<Integer> getOmittingTableOids(String slotName) {
-        return Set.copyOf(omittingTableOids.get(slotName));
-    }
-
     public long getRetentionBytes() {
         return retentionBytes;
     }
@@ -239,14 +204,6 @@ public final class SlotTable {
             return;
         }
         Slot slot = getSlot(change.slotName());
-        if (action == Action.OMIT_GENERATED_KEY) {
-            omittingTableOids.put(slot.name, (int) change.position());
-            return;
-        }
-        if (action == Action.SEND_GENERATED_KEY) {
-            omittingTableOids.remove(slot.name, (int) change.position());
-            return;
-        }
         if (action == Action.RENEW || action == Action.RELEASE || slot.isActive(nowMillis)) {
             slot.checkOwner(change.ownerToken());
         }

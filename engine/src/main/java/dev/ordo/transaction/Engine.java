@@ -48,7 +48,6 @@ public final class Engine implements AutoCloseable {
 
     private final SiteServices site;
     private final ExportedSnapshots exportedSnapshots = new ExportedSnapshots();
-    private final GeneratedKeyDetector generatedKeyDetector = new GeneratedKeyDetector();
 
     /** Used by the apply thread only. */
     private List<DecodedEntry> unpublishedEntries = new ArrayList<>();
@@ -128,10 +127,6 @@ public final class Engine implements AutoCloseable {
 
     public ReplicationSlots openSlots(ClientContext client) {
         return new ReplicationSlots(site, client);
-    }
-
-    public GeneratedKeyDetector getGeneratedKeyDetector() {
-        return generatedKeyDetector;
     }
 
     public ExportedSnapshots getExportedSnapshots() {

@@ -8,7 +8,6 @@ import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Lsns;
-import dev.ordo.sql.type.ValueContext;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.statemachine.CapturedTables;
 import dev.ordo.statemachine.ClusterRecord;
@@ -144,17 +143,6 @@ public final class ReplicationSlots {
         applyMessage(lease.createMessage(SlotTable.Action.RENEW));
     }
 
-    /** Sets whether the slot's stream omits the generated key columns of a table. Below cluster version 4, it never does. */
-    public void setGeneratedKeyOmitted(String name, int tableOid, boolean isOmitted) {
-        if (site.stateMachine.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
-            applyMessage(new Message.ChangeSlot(
-                    isOmitted ? SlotTable.Action.OMIT_GENERATED_KEY : SlotTable.Action.SEND_GENERATED_KEY,
-                    name,
-                    0,
-                    tableOid));
-        }
-    }
-
     public void dropSlot(String name, boolean waitsForConsumer) {
         awaitFreeSlot(name, waitsForConsumer);
         applyMessage(new Message.ChangeSlot(SlotTable.Action.DROP, name, site.nextRandomLong(), 0));
@@ -243,7 +231,7 @@ public final class ReplicationSlots {
             return message instanceof Message.Barrier;
         }
         return switch (change.action()) {
-            case OMIT_GENERATED_KEY, SEND_GENERATED_KEY, ACQUIRE, RENEW, RELEASE -> true;
+            case ACQUIRE, RENEW, RELEASE -> true;
             case CREATE, CREATE_TEMPORARY, ADVANCE, DROP -> false;
         };
     }

@@ -184,33 +184,6 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).contains("T tableCount=2");
     }
 
-    /** Each letter is an attempt of the initial copy, which is abandoned or reaches COPY. */
-    @ParameterizedTest
-    @CsvSource({"c, I 17 1", "acc, I 17 1", "aaacc, I 17 1", "acac, I 17", "acacc, I 17 1"})
-    void omitsAGeneratedKeyOnlyIfTheInitialCopyHasRefusedItTwice(String attempts, String expectedChange)
-            throws IOException {
-        runTransactions(
-                "CREATE TABLE scans (id int, bucket int GENERATED ALWAYS AS (id % 16) STORED, PRIMARY KEY (bucket, id))");
-        startStream("sales");
-        for (int index = 0; index < attempts.length(); index++) {
-            try (WireClient copier = server.openSocket()) {
-                copier.logIn("ordo", TestServer.PASSWORD, Map.of("replication", "database"));
-                copier.queryRows("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
-                copier.queryRows("CREATE_REPLICATION_SLOT pg_1_sync_2_3 LOGICAL pgoutput (SNAPSHOT 'use')");
-                List<String> columns = copier.queryRows(
-                        "SELECT attname FROM pg_attribute WHERE attrelid = 'scans'::regclass AND attnum > 0 AND attgenerated = ''");
-                assertThat(columns).hasSize(2 - index % 2);
-                if (attempts.charAt(index) == 'c') {
-                    copier.query("COPY public.scans (%s) TO STDOUT".formatted(String.join(", ", columns)));
-                }
-                copier.queryRows("ROLLBACK");
-                copier.queryRows("DROP_REPLICATION_SLOT pg_1_sync_2_3");
-            }
-        }
-        runTransactions("INSERT INTO scans VALUES (17)");
-        assertThat(readTransaction()).containsExactly(expectedChange);
-    }
-
     @Test
     void omitsAGeneratedKeyColumnThatOtherColumnsDetermine() throws IOException {
         runTransactions(

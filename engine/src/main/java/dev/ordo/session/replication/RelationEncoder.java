@@ -52,7 +52,6 @@ public final class RelationEncoder {
             List<String> publicationNames,
             boolean isBinary,
             boolean sendsWholeOldRows,
-            boolean sendsGeneratedKey,
             ValueContext context) {
         this.published = published;
         this.table = published.table();
@@ -79,8 +78,7 @@ public final class RelationEncoder {
         }
         this.sentColumnIndexes = IntStream.range(0, columns.size())
                 .filter(index -> columns.get(index).generation() == null
-                        || (sendsGeneratedKey
-                                && keyIds.contains(columns.get(index).id())))
+                        || keyIds.contains(columns.get(index).id()))
                 .toArray();
     }
 
