@@ -287,6 +287,11 @@ final class SessionContext implements ClientContext {
         }
     }
 
+    /** Makes the deadline of the last statement apply again. */
+    void resumeStatement() {
+        hasDeadline = settings.getValues().getStatementTimeoutNanos() > 0;
+    }
+
     void endStatement() {
         hasDeadline = false;
     }

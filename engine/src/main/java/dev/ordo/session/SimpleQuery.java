@@ -72,12 +72,17 @@ final class SimpleQuery {
         retry.recordAttempt(block.getTransaction());
         block.setRepeatableOperation(new RepeatableOperation(
                 attempt -> {
-                    for (ScriptStatement statement : script) {
-                        context.checkInterrupted();
-                        attempt.execute(
-                                attempt.prepare(statement.text(), List.of(), ReadMode.BLOCKING),
-                                Portal.NO_PARAMETERS,
-                                ReadMode.BLOCKING);
+                    context.resumeStatement();
+                    try {
+                        for (ScriptStatement statement : script) {
+                            context.checkInterrupted();
+                            attempt.execute(
+                                    attempt.prepare(statement.text(), List.of(), ReadMode.BLOCKING),
+                                    Portal.NO_PARAMETERS,
+                                    ReadMode.BLOCKING);
+                        }
+                    } finally {
+                        context.endStatement();
                     }
                     retry.recordAttempt(attempt);
                 },

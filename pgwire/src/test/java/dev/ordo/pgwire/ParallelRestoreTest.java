@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CyclicBarrier;
@@ -158,5 +159,28 @@ class ParallelRestoreTest extends ServerFixture {
                         client.queryRows(
                                 "SELECT count(*) FROM pg_roles WHERE rolname LIKE 'r%' AND has_table_privilege(rolname, 'seats', 'SELECT') AND has_table_privilege(rolname, 'seats', 'INSERT')"))
                 .containsExactly(Integer.toString(roleCount));
+    }
+
+    /** The first attempt waits for the conflicting DDL, and any attempt that sees it sleeps. */
+    @Test
+    void repeatedScriptObeysStatementTimeout() throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION await_conflict() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+                    PERFORM pg_sleep(30) FROM pg_roles WHERE rolname = 'winner';
+                    WHILE NOT EXISTS (SELECT FROM pg_stat_activity WHERE query = 'SELECT 7') LOOP PERFORM pg_sleep(0.01); END LOOP;
+                    RETURN 0;
+                END $$;
+                SET statement_timeout = 2000""");
+        client.add('Q', "ALTER TABLE seats ADD coach int DEFAULT await_conflict(); CREATE ROLE loser")
+                .send();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !otherClient
+                        .queryRows("SELECT 1 FROM pg_stat_activity WHERE query LIKE 'ALTER%'")
+                        .isEmpty());
+
+        otherClient.queryRows("CREATE ROLE winner");
+        otherClient.queryRows("SELECT 7");
+
+        assertThat(client.readUntilReady()).contains("E:57014");
     }
 }
