@@ -12,6 +12,7 @@ import dev.ordo.sql.engine.RowConstraints;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.storage.ReadMode;
 import java.math.BigDecimal;
@@ -161,7 +162,15 @@ final class SubscriberConstraints {
     long hashUniqueValue(int keyIndex, Table version, @Nullable Object[] row) {
         UniqueKey key = uniqueKeys.get(keyIndex);
         if (!key.isEvaluated) {
-            return hashValues(keyIndex, selectValues(version, key.keyColumnIds, row));
+            @Nullable Object[] values = selectValues(version, key.keyColumnIds, row);
+            for (int index = 0; index < values.length; index++) {
+                int id = key.keyColumnIds.get(index);
+                values[index] = castValue(
+                        values[index],
+                        version.getColumn(id).type(),
+                        table.getColumn(id).type());
+            }
+            return hashValues(keyIndex, values);
         }
         boolean usesNewIndex = key.oldIndex == null || (key.newIndex != null && isNewVersion(version));
         RowConstraints constraints = usesNewIndex ? newConstraints : oldConstraints;
@@ -169,7 +178,24 @@ final class SubscriberConstraints {
         Object[] values = constraints.evaluateKey(
                 Objects.requireNonNull(usesNewIndex ? key.newIndex : key.oldIndex),
                 usesNewIndex == isNewVersion(version) ? row : convertRow(version, row, constraints.getTable()));
+        if (values != null && !usesNewIndex && key.oldIndex != null && key.newIndex != null) {
+            for (int index = 0; index < values.length; index++) {
+                values[index] = castValue(
+                        values[index],
+                        key.oldIndex.keys().get(index).type(),
+                        key.newIndex.keys().get(index).type());
+            }
+        }
         return values == null ? 0 : hashValues(keyIndex, values);
+    }
+
+    /** Converts an old value as a subscriber does when it alters the type. An enum may exist in only one of the catalogs. */
+    private @Nullable Object castValue(@Nullable Object value, SqlType oldType, SqlType type) {
+        if (oldType.equals(type) || oldType.scalarType().kind() != TypeKind.ENUM) {
+            return newConstraints.castValue(value, oldType, type);
+        }
+        SqlType textType = oldType.isArray() ? Types.TEXT.arrayType() : Types.TEXT;
+        return newConstraints.castValue(oldConstraints.castValue(value, oldType, textType), textType, type);
     }
 
     /** Returns whether no row has the value of row in the unique key with keyIndex, neither before nor after the transaction. */
@@ -223,13 +249,22 @@ final class SubscriberConstraints {
             if (value == null) {
                 return 0;
             }
-            String text = switch (value) {
-                case BigDecimal number -> number.stripTrailingZeros().toPlainString();
-                case byte[] bytes -> HexFormat.of().formatHex(bytes);
-                default -> value.toString();
-            };
+            String text = formatValue(value);
             hasher.putUnencodedChars(text).putInt(text.length());
         }
         return hasher.hash().asLong();
+    }
+
+    private static String formatValue(@Nullable Object value) {
+        return switch (value) {
+            case BigDecimal number -> number.stripTrailingZeros().toPlainString();
+            case byte[] bytes -> HexFormat.of().formatHex(bytes);
+            case List<?> elements ->
+                elements.stream()
+                        .map(SubscriberConstraints::formatValue)
+                        .toList()
+                        .toString();
+            case null, default -> String.valueOf(value);
+        };
     }
 }

@@ -236,6 +236,26 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("D 2", "D 3", "T tableCount=1", "I 1 0");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            date    | 2027-01-0# | code TYPE timestamp
+            int     | #          | code TYPE float8
+            bytea[] | {#}        | sold TYPE text
+            grade   | #          | code TYPE text; DROP TYPE grade
+            """)
+    void shiftedValuesAreOrderedAcrossATypeChange(String type, String pattern, String change) throws IOException {
+        createReferencingRow();
+        String update = "UPDATE seats SET code = '%s' WHERE id = %d;";
+        runTransactions(
+                "CREATE TYPE grade AS ENUM ('1', '2', '3'); ALTER TABLE seats ADD code %s UNIQUE".formatted(type),
+                "INSERT INTO seats VALUES (2, 0, '%s');".formatted(pattern.replace('#', '2'))
+                        + update.formatted(pattern.replace('#', '1'), 1),
+                update.formatted(pattern.replace('#', '3'), 2) + update.formatted(pattern.replace('#', '2'), 1)
+                        + "ALTER TABLE seats ALTER " + change);
+        readTransaction();
+        assertThat(readTransaction()).map(message -> message.substring(0, 3)).containsExactly("U 2", "U 1");
+    }
+
     @Test
     void truncatedRewriteHasNoTemporaryRow() throws IOException {
         runTransactions(

@@ -12,9 +12,13 @@ import dev.ordo.sql.executor.IndexLayout;
 import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.sql.planner.TableCompiler;
+import dev.ordo.sql.type.Cast;
+import dev.ordo.sql.type.CastContext;
+import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.Numerics;
+import dev.ordo.sql.type.SqlType;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +47,16 @@ public final class RowConstraints {
     public @Nullable Object @Nullable [] evaluateKey(Index index, @Nullable Object[] row) {
         return this.<@Nullable Object @Nullable []>tryEvaluate(
                 () -> getLayout(index).evaluateKeys(Frame.forRow(execution, row)), null);
+    }
+
+    /** Returns value as one of target, or unchanged if no cast can convert it. */
+    public @Nullable Object castValue(@Nullable Object value, SqlType source, SqlType target) {
+        Cast cast = source.equals(target) ? null : Casts.find(source, target, CastContext.EXPLICIT);
+        try {
+            return value == null || cast == null ? value : Modifiers.apply(target, cast.apply(value, execution), false);
+        } catch (SqlException _) {
+            return value;
+        }
     }
 
     /** Returns whether the stored unique index would accept row as a further row. */
