@@ -12,6 +12,6 @@ Fix: the first query at a site that would otherwise scan the table has `IndexVer
 queries use it. An older snapshot is compared again, and gets 40001 if the index was still wrong there. From cluster version 4 on, the site records
 the result in the catalog within 10 s, so that replays use the index too.
 
-Cost: until then, one scan after each start of a site, and no replay of statements that use the index. Recording it is a schema change.
+Cost: until then, one scan after each start of a site, and at cluster version 4 no replay of statements that use the index. Recording it is a schema change.
 
 Test: `IndexConfirmationTest`, `EarlierDefinitionsTest.correctIndexOnAZoneColumnIsUsed` and `snapshotFromBeforeARepairDoesNotReadTheVerifiedIndex`.

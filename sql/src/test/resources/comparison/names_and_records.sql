@@ -220,3 +220,7 @@ select * from leg_documents
 alter table legs rename stop to station
 select * from leg_documents
 select to_json(v) from leg_documents v (x, y)
+-- A field selection sees the aliases.
+select (v).document, (v.*).document from leg_documents v (platform, document)
+select (u).* from list_legs() u (x, y)
+select (l).trip from legs l (station, trip)

@@ -2,7 +2,10 @@ package dev.ordo.sql.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.ordo.sql.ast.DdlStatement.ParameterMode;
+import dev.ordo.sql.ast.ParsedStatement;
+import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.ast.SourceExpression;
+import dev.ordo.sql.parser.Parser;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import java.util.List;
@@ -81,6 +84,18 @@ public record Routine(
                 && !hasStandardBody()
                 && body.equals(body.strip())
                 && !body.endsWith(";");
+    }
+
+    /** Returns whether the body also has the form in which they stored RETURN. Other bodies are mostly strings. */
+    public boolean mayHaveUnmarkedReturn() {
+        List<ParsedStatement> statements =
+                mayHaveUnmarkedBody() && body.startsWith("SELECT ") ? Parser.parseScript(body) : List.of();
+        return statements.size() == 1
+                && statements.getFirst().statement() instanceof Query query
+                && query.body() instanceof Query.Select select
+                && select.from().isEmpty()
+                && select.items().size() == 1
+                && select.items().getFirst().alias() == null;
     }
 
     public boolean isTriggerFunction() {

@@ -1,11 +1,14 @@
 package dev.ordo.sql.ddl;
 
 import dev.ordo.sql.DdlSupport;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.ast.TypeName;
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.LiteralReferences;
 import dev.ordo.sql.catalog.NameRewriter;
+import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaChange;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.View;
@@ -36,6 +39,10 @@ public final class DumpedDefinitions {
         Catalog result = catalog;
         for (SchemaObject object : catalog.getObjects(SchemaObject.class)) {
             SchemaObject current = object;
+            if (object instanceof Routine routine && routine.searchPath() == null && routine.mayHaveUnmarkedReturn()) {
+                current = routine.withBody(qualifyBody(routine, catalog, support));
+                result = result.withUnstoredObject(current);
+            }
             for (var entry : StoredDefinition.listDefinitions(object).entrySet()) {
                 StoredDefinition definition = entry.getValue();
                 String text =
@@ -49,6 +56,31 @@ public final class DumpedDefinitions {
             }
         }
         return result;
+    }
+
+    private static boolean hasNamesake(int oid, Catalog catalog) {
+        return catalog.findObject(oid) instanceof SchemaObject object
+                && catalog.getObjects(SchemaObject.class).stream()
+                        .anyMatch(other -> other.schemaOid() != object.schemaOid()
+                                && other.name().equals(object.name()));
+    }
+
+    /** Keeps the body if it could be a string that serves several schemas. */
+    private static String qualifyBody(Routine routine, Catalog catalog, DdlSupport support) {
+        try {
+            ResolvedNames names = StandardBodies.resolveNames(
+                    routine.body(), routine, catalog, catalog.getDefinitionSearchPath(routine.schemaOid()), support);
+            if (names.dependencies().stream().anyMatch(dependency -> hasNamesake(dependency.oid(), catalog))) {
+                return routine.body();
+            }
+            TextEditor editor = new TextEditor(routine.body());
+            DefinitionRewriter.qualifyNames(editor, names, catalog, false);
+            DefinitionRewriter.qualifyRelations(editor, names.description().relationOids(), catalog);
+            return editor.getText();
+        } catch (SqlException e) {
+            DefinitionRewriter.requireBindingError(e);
+            return routine.body();
+        }
     }
 
     private static String qualifyText(StoredDefinition definition, Catalog catalog, DdlSupport support) {
@@ -73,13 +105,12 @@ public final class DumpedDefinitions {
         }
     }
 
-    /** Returns whether an unqualified name in tree may denote a routine, a row type or the sequence of setval. */
+    /** Returns whether an unqualified name in tree may denote a routine or a row type, or a literal may name an object. */
     private static boolean needsBinding(Object tree, Catalog catalog, List<String> searchPath) {
-        return SyntaxTrees.findAll(tree, Expression.FunctionCall.class).stream()
+        return !LiteralReferences.findObjects(tree, catalog, searchPath).isEmpty()
+                || SyntaxTrees.findAll(tree, Expression.FunctionCall.class).stream()
                         .anyMatch(call -> call.name().schema() == null
-                                && (call.name().name().equals("setval")
-                                        || !catalog.getRoutines(call.name(), searchPath)
-                                                .isEmpty()))
+                                && !catalog.getRoutines(call.name(), searchPath).isEmpty())
                 || SyntaxTrees.findAll(tree, TypeName.class).stream()
                         .anyMatch(
                                 type -> type.name().schema() == null && catalog.findRowType(type, searchPath) != null);

@@ -190,6 +190,11 @@ public final class Execution implements CatalogContext, ExecutionContext {
                         .allMatch(getAccessControl()::maySearchSchema);
     }
 
+    /** Returns whether a routine has replaced the session's role or search path. */
+    boolean hasOverriddenSession() {
+        return roleOverride != null || searchPathOverride != null;
+    }
+
     /** Returns the privileges of the current role. */
     public AccessControl getAccessControl() {
         String roleName = getRoleName();

@@ -168,6 +168,10 @@ public final class TableWriter {
         boolean isRestored = false;
         for (Generation generation : generations) {
             if (generation.isRestored) {
+                // A routine's EXECUTE shares its plans with sessions that have the same role and search path.
+                if (execution.hasOverriddenSession()) {
+                    throw createGeneratedAlwaysError(table.columns().get(generation.columnIndex));
+                }
                 isRestored = true;
             } else if (row[generation.columnIndex] == null || !keptColumns.contains(generation.columnIndex)) {
                 row[generation.columnIndex] = generation.expression.evaluate(frame);
@@ -361,5 +365,12 @@ public final class TableWriter {
                 .withDetail(execution.getAccessControl().hasPrivilege(table, Privilege.SELECT) ? detail : null)
                 .withSchema(execution.getCatalog().getSchema(table.schemaOid()).name())
                 .withTable(table.name());
+    }
+
+    public static SqlException createGeneratedAlwaysError(Column column) {
+        return new SqlException(
+                        SqlState.GENERATED_ALWAYS,
+                        "cannot assign a non-DEFAULT value to column \"" + column.name() + "\"")
+                .withDetail("Column \"" + column.name() + "\" is defined as GENERATED ALWAYS.");
     }
 }

@@ -1,7 +1,5 @@
 package dev.ordo.sql.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.executor.Adaptive;
@@ -15,6 +13,7 @@ import dev.ordo.sql.executor.Quantified;
 import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.TableScan;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -28,6 +27,7 @@ final class AccessPlanner {
     private static final double FULL_SCAN_FRACTION = 0.5;
 
     private static final int MAX_ALTERNATIVE_COUNT = 4;
+    private static final String OUTDATED_INDEX = "an index that may depend on the time zone MSK";
 
     private final Binder binder;
     private final Source.TableRows source;
@@ -117,21 +117,14 @@ final class AccessPlanner {
         Map<IndexPath, Plan> plans = new LinkedHashMap<>(Map.of(bestPath, best));
         for (Index index : listIndexes()) {
             if (index.isReadable() && !table.isClustered(index) && !best.isSingleRow()) {
+                boolean isReplay = binder.environment.isReplay();
                 boolean needsVerification =
-                        index.mayBeOutdated(binder.catalog) && !binder.usesOldBehavior("an index on the time zone MSK");
-                VerifiedIndexes verified = binder.verifiedIndexes;
-                if (needsVerification && verified == null) {
+                        index.mayBeOutdated(binder.catalog) && !(isReplay && binder.usesOldBehavior(OUTDATED_INDEX));
+                if (needsVerification && isReplay) {
                     continue;
                 }
                 IndexPath path = new IndexPath(binder, source, index, request);
-                // A verification takes about as long as the scan of the table that it avoids.
-                if (path.isUsable()
-                        && (!needsVerification
-                                || requireNonNull(verified)
-                                        .tryAdmit(table, index, best.cost() >= Plan.TABLE_ROW_COUNT))) {
-                    if (needsVerification) {
-                        binder.denyReplay("an index that only this site has verified");
-                    }
+                if (path.isUsable() && (!needsVerification || tryAdmitIndex(index, best))) {
                     Plan plan = path.createPlan(needsKey);
                     plans.put(path, plan);
                     if (request.getTotalCost(plan) < request.getTotalCost(best)) {
@@ -144,6 +137,17 @@ final class AccessPlanner {
         IndexPath chosenPath = bestPath;
         plans.keySet().removeIf(path -> !path.canBeNarrowerThan(chosenPath));
         return addAlternatives(best, List.copyOf(plans.values()), request, needsKey);
+    }
+
+    private boolean tryAdmitIndex(Index index, Plan best) {
+        // A verification takes about as long as the scan of the table that it avoids.
+        boolean isAdmitted = binder.verifiedIndexes != null
+                && binder.verifiedIndexes.tryAdmit(source.table, index, best.cost() >= Plan.TABLE_ROW_COUNT);
+        boolean isUsedInReplay = binder.environment.getClusterVersion() < ValueContext.CORRECTED_CLUSTER_VERSION;
+        if (isAdmitted != isUsedInReplay) {
+            binder.denyReplay(OUTDATED_INDEX);
+        }
+        return isAdmitted;
     }
 
     /** Returns the indexes, with those that may need a verification last. */

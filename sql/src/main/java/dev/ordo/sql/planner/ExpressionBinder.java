@@ -35,6 +35,9 @@ final class ExpressionBinder {
     final String clauseName;
     private final Coercions coercions;
 
+    /** The field selection whose operand is the name that is being bound. */
+    private Expression.@Nullable FieldSelection directSelection;
+
     ExpressionBinder(Binder binder, Scope scope, String clauseName) {
         this.binder = binder;
         this.scope = scope;
@@ -268,7 +271,7 @@ final class ExpressionBinder {
         }
         // A view of the whole row depends on no particular column.
         relation.columns().forEach(column -> column.value().collectSlots(binder.referencedSlots));
-        Scalar row = createRow(relation.rowFields());
+        Scalar row = createRow(selectsByAlias(relation) ? relation.columns() : relation.rowFields());
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordWholeRow(relation, row.getType()));
         if (!relation.isNullable()) {
             return toRecordValue(row);
@@ -281,6 +284,17 @@ final class ExpressionBinder {
         return Construct.createCase(
                 row.getType(),
                 List.of(Construct.createNullTest(row, false), new Scalar.Constant(row.getType(), null), row));
+    }
+
+    /** Returns whether {@code (relation).name} means {@code relation.name}. Stored definitions use the real names of a table's fields. */
+    private boolean selectsByAlias(Scope.RangeVariable relation) {
+        Expression.FieldSelection selection = directSelection;
+        return selection != null
+                && (selection.field() == null
+                        || relation.columns().stream()
+                                .anyMatch(column -> column.name().equals(selection.field())))
+                && (relation.table() == null
+                        || (!binder.isViewQuery && binder.refusesConstruct("a field that a column alias hides")));
     }
 
     static Scalar createRow(List<NamedValue> fields) {
@@ -367,7 +381,11 @@ final class ExpressionBinder {
     }
 
     private Scalar bindRecord(Expression.FieldSelection selection) {
+        boolean isDirect = selection.operand() instanceof Expression.ColumnReference
+                || selection.operand() instanceof Expression.Star;
+        directSelection = isDirect ? selection : null;
         Scalar record = bind(selection.operand());
+        directSelection = null;
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordFieldSelection(selection, record.getType()));
         return record;
     }

@@ -26,6 +26,7 @@ import dev.ordo.sql.executor.Scalar;
 import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.executor.TableScan;
 import dev.ordo.sql.executor.TableTriggers;
+import dev.ordo.sql.executor.TableWriter;
 import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -296,11 +297,7 @@ final class ModificationBinder {
     private Scalar assignValue(Scalar value, Column column, DmlStatement.Overriding overriding) {
         if (column.generation() != null
                 || (column.identity() == Column.Identity.ALWAYS && overriding == DmlStatement.Overriding.NONE)) {
-            throw Binder.createError(
-                            SqlState.GENERATED_ALWAYS,
-                            "cannot assign a non-DEFAULT value to column \"%s\"",
-                            column.name())
-                    .withDetail("Column \"" + column.name() + "\" is defined as GENERATED ALWAYS.");
+            throw TableWriter.createGeneratedAlwaysError(column);
         }
         binder.findNameRecorder().ifPresent(recorder -> recorder.recordAssignment(table, column));
         return binder.coercions.assign(value, column);

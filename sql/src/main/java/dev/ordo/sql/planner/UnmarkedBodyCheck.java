@@ -3,7 +3,6 @@ package dev.ordo.sql.planner;
 import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.ast.QualifiedName;
-import dev.ordo.sql.ast.Query;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.Schema;
@@ -34,7 +33,7 @@ record UnmarkedBodyCheck(Binder binder, Routine routine) {
         if (expected != null
                 && actual != null
                 && !actual.equals(expected)
-                && (isExpression(statement)
+                && (routine.mayHaveUnmarkedReturn()
                         || actual.stream().anyMatch(oid -> !expected.contains(oid) && gainsPrivileges(oid)))) {
             throw SqlException.unsupported(
                             "a search_path that changes the meaning of routine \"%s\" from before release 0.3.0"
@@ -46,16 +45,6 @@ record UnmarkedBodyCheck(Binder binder, Routine routine) {
 
     private List<Schema> listSchemas(List<String> searchPath) {
         return binder.catalog.getCandidateSchemas(QualifiedName.of(routine.name()), searchPath);
-    }
-
-    /** Returns whether statement has the form in which RETURN was stored. Other statements are mostly strings. */
-    private boolean isExpression(DmlStatement statement) {
-        return routine.body().startsWith("SELECT ")
-                && statement instanceof Query query
-                && query.body() instanceof Query.Select select
-                && select.from().isEmpty()
-                && select.items().size() == 1
-                && select.items().getFirst().alias() == null;
     }
 
     /** Returns whether the object with oid could run another role's code with the privileges of the routine's owner or caller. */

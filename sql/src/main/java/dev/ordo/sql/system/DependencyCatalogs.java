@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CheckConstraint;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
+import dev.ordo.sql.catalog.LiteralReferences;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Routine;
@@ -170,6 +171,9 @@ final class DependencyCatalogs {
         SyntaxTrees.findAll(expression, TypeName.class).stream()
                 .map(type -> catalog.findRowType(type, List.of()))
                 .filter(Objects::nonNull)
+                .forEach(references::add);
+        LiteralReferences.findObjects(expression, catalog, List.of()).stream()
+                .filter(object -> !references.contains(object))
                 .forEach(references::add);
         return references;
     }

@@ -256,4 +256,18 @@ class EarlierDefinitionsTest {
                         .text())
                 .isEqualTo("public.round(rate, 2) > pg_catalog.round(1.5, 0)");
     }
+
+    @Test
+    void dumpQualifiesABodyInTheFormOfReturnAndARegprocLiteral() {
+        database.executeScript("""
+                CREATE FUNCTION get_total() RETURNS int LANGUAGE sql AS 'SELECT get_rate() * (SELECT n FROM nights)';
+                CREATE FUNCTION get_rate() RETURNS int RETURN 1; CREATE TABLE nights (n int); CREATE VIEW handlers AS SELECT 1""");
+        editObject(Routine.class, routine -> routine.withBodyStatus(null));
+        editObject(View.class, view -> view.withQueryText("SELECT 'get_rate'::regproc"));
+
+        Catalog catalog = database.getEngine().qualifyDefinitions(database.getTransaction(), database);
+
+        assertThat(catalog.getObjects(Routine.class).getFirst().body()).contains("public.get_rate", "public.nights");
+        assertThat(catalog.getObjects(View.class).getFirst().queryText()).contains("'public.get_rate'");
+    }
 }

@@ -1,6 +1,7 @@
 package dev.ordo.sql.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.sql.TestDatabase;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,5 +35,13 @@ class GeneratedColumnMigrationTest {
         database.executeScript(
                 "ALTER TABLE fares ALTER share TYPE numeric; ALTER TABLE fares ALTER share SET EXPRESSION AS (total * 2) NOT VALID");
         assertThat(database.query("UPDATE fares SET note = 1 RETURNING share")).containsExactly("2");
+    }
+
+    @Test
+    void functionWithAnEmptySearchPathCannotStoreAGeneratedValue() {
+        database.execute("""
+                CREATE FUNCTION add_fare() RETURNS void SET search_path = '' LANGUAGE plpgsql
+                  AS $$ BEGIN EXECUTE 'INSERT INTO public.fares VALUES (2, 8, 0, 5)'; END $$""");
+        assertThatThrownBy(() -> database.execute("SELECT add_fare()")).hasMessageContaining("non-DEFAULT value");
     }
 }

@@ -63,4 +63,12 @@ class StoredNamesTest {
                 CREATE VIEW names AS SELECT 'get_id(trips)'::regprocedure::oid::regproc AS name""");
         assertThat(database.query("SELECT name FROM names")).containsExactly("get_id");
     }
+
+    @Test
+    void defaultDependsOnTheTableInItsUncastLiteral() {
+        database.executeScript(
+                "CREATE TABLE orders (id int); CREATE TABLE comments (subject regclass DEFAULT 'orders', note text DEFAULT '\"a b')");
+        assertThat(database.query("SELECT classid::regclass FROM pg_depend WHERE refobjid = 'orders'::regclass"))
+                .containsExactly("pg_attrdef");
+    }
 }
