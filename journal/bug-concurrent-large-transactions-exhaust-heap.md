@@ -9,6 +9,7 @@ minute. So did a site with two idle transactions of 100 MB when another site com
 
 Cause: open transactions, staged chunks, the entry being applied, unwritten rows and pinned generations had separate bounds, which added
 up to more than the heap. A written generation also stayed until the next publication, and the newest pinned ones had no bound.
+Closed snapshots retained theirs, and ZGC rounds a row of over 1 MiB up to whole pages (`HeapPadding`).
 
 Fix: `HeapBudget` bounds their sum. A large transaction waits before it grows beyond it. Before a chunk or its commit, the apply thread
 drops the staged chunks, waits for the store, and at last fails the large open transactions. Large pinned generations move to files at

@@ -62,6 +62,8 @@ final class OriginContext implements ExecutionContext {
     /** The budget for statements whose rows are expensive. It is far above the usual time, which a pause must not exceed. */
     private static final long MAX_NON_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final int MAX_DRAW_ATTEMPT_COUNT = 8;
+
     private static final int TIME_CHECK_ROW_COUNT = 4;
     private static final int WORKING_MEMORY_STEP_BYTES = 256 << 10;
 
@@ -524,12 +526,13 @@ final class OriginContext implements ExecutionContext {
 
     /** Draws from the latest version of sequence, also if a setval is ordered just before this site's reservation. */
     private long drawLatestValue(long tag, Sequence sequence, RecordingTransaction recording) {
-        while (true) {
+        for (int attemptCount = 1; ; attemptCount++) {
             Sequence latest = findLatestVersion(sequence, recording);
             try {
                 return drawReservedValue(tag, latest, recording.getReadMode());
             } catch (SqlException e) {
-                if (e.state() != SqlState.SERIALIZATION_FAILURE
+                if (attemptCount == MAX_DRAW_ATTEMPT_COUNT
+                        || e.state() != SqlState.SERIALIZATION_FAILURE
                         || findLatestVersion(sequence, recording).generation() <= latest.generation()) {
                     throw e;
                 }

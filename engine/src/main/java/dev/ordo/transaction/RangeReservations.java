@@ -44,6 +44,11 @@ final class RangeReservations {
         claimsByOid.clear();
     }
 
+    /** Returns whether the last statement has reserved a range. */
+    boolean hasClaims() {
+        return !claimsByOid.isEmpty();
+    }
+
     void recordDraw(int sequenceOid, long value) {
         recordUsage(sequenceOid, value, 1);
     }

@@ -50,11 +50,7 @@ public final class StatementRetry {
     /** Returns the uncommitted successor of aborted, or null if there is none. It may block, and throws the statement's error. */
     public @Nullable Transaction startAttempt(Transaction aborted) {
         long elapsedNanos = connection.site.scheduler.getNanoTime() - startNanos;
-        if (aborted.findRetry() == null
-                || attemptCount == (isSchemaChange ? MAX_SCHEMA_CHANGE_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)
-                || elapsedNanos + elapsedNanos / attemptCount
-                        > (isSchemaChange ? MAX_SCHEMA_CHANGE_NANOS : MAX_TOTAL_NANOS)
-                || !connection.site.lease.isCurrent()) {
+        if (aborted.findRetry() == null || hasReachedLimit()) {
             return null;
         }
         attemptCount++;
@@ -76,5 +72,13 @@ public final class StatementRetry {
     public void replaceHeldResult() {
         heldResult.setReplayed(Objects.requireNonNullElse(latestResult.getReplayedResult(), latestResult)
                 .getBuffered());
+    }
+
+    boolean hasReachedLimit() {
+        long elapsedNanos = connection.site.scheduler.getNanoTime() - startNanos;
+        return attemptCount == (isSchemaChange ? MAX_SCHEMA_CHANGE_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)
+                || elapsedNanos + elapsedNanos / attemptCount
+                        > (isSchemaChange ? MAX_SCHEMA_CHANGE_NANOS : MAX_TOTAL_NANOS)
+                || !connection.site.lease.isCurrent();
     }
 }

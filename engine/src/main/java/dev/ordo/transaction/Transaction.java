@@ -257,7 +257,10 @@ public final class Transaction {
         boolean isUpdate = !statement.isReadOnly();
         if (isUpdate && current.getStepCount() == 0 && result.isBuffered() && context.isRepeatable()) {
             // The session repeats DDL by itself, and a statement that has read rows may have lost to their writers.
-            boolean isSchemaChange = current.hasStructuralWrites() && !current.hasReadRows() && !statement.isDdl();
+            boolean isSchemaChange = current.hasStructuralWrites()
+                    && !current.hasReadRows()
+                    && !statement.isDdl()
+                    && !connection.rangeReservations.hasClaims();
             retry = new StatementRetry(
                     connection, statement, parameters, allowsNewColumns, result, snapshotNanos, isSchemaChange);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.Message;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SetvalRollbackTest {
@@ -105,5 +106,15 @@ class SetvalRollbackTest {
         cluster.getSite(1).submitDelayNanos = VirtualCluster.LINK_DELAY_NANOS / 2;
         var _ = remoteClient.startCommit();
         assertThat(client.queryOnWorker(NEXTVAL_QUERY)).containsExactly("101");
+    }
+
+    @Test
+    void rangeReservationIsNotRepeatedBeyondTheAnswerTimeout() throws Exception {
+        client.run("CREATE SEQUENCE tickets");
+        client.run(NEXTVAL_QUERY);
+        Transaction transaction = client.getTransaction();
+        client.queryOnWorker("SELECT setval('tickets', nextval('tickets') + 9)");
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(transaction.findRetry().hasReachedLimit()).isTrue();
     }
 }

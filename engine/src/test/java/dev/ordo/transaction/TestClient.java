@@ -121,7 +121,7 @@ final class TestClient extends SystemClient {
 
     /** Runs a query that waits for one ordered message on another thread, while this one runs the cluster. */
     List<String> queryOnWorker(String query) throws Exception {
-        execute("SELECT 1");
+        cluster.await(getTransaction().awaitReady());
         PreparedSql statement = transaction.prepare(query, List.of(), ReadMode.BLOCKING);
         FutureTask<QueryResult> task =
                 new FutureTask<>(() -> transaction.execute(statement, new Object[0], ReadMode.BLOCKING));

@@ -86,7 +86,13 @@ final class LayerReclaimer {
         for (Layers layers; (layers = newlyRetired.poll()) != null; ) {
             retired.add(layers);
         }
-        retired.removeIf(layers -> !layers.isReferenced());
+        retired.removeIf(layers -> {
+            if (layers.isReferenced()) {
+                return false;
+            }
+            layers.expire(); // A closed snapshot may stay reachable, as that of a commit does.
+            return true;
+        });
         Set<BaseSnapshot> referencedBases = new HashSet<>();
         retired.forEach(layers -> referencedBases.add(layers.base));
         bases.removeIf(base -> {

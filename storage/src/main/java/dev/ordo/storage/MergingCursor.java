@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * RocksDB than the row that it returns requires, and it owns one reference to its layers.
  */
 final class MergingCursor implements Cursor {
+    private static final Generation[] NO_GENERATIONS = {};
+
     private final Layers layers;
     private Generation[] generations;
     private final byte[] from;
@@ -85,7 +87,7 @@ final class MergingCursor implements Cursor {
             cursor =
                     layers.base.resumeScan(layers.getSpilledRuns(seqno, mode), from, to, reverse, started ? key : null);
             spilledCursor = cursor;
-            generations = new Generation[0];
+            generations = NO_GENERATIONS;
             Arrays.fill(nodes, null);
         }
         if (!cursor.next()) {
@@ -204,6 +206,8 @@ final class MergingCursor implements Cursor {
             return;
         }
         closed = true;
+        generations = NO_GENERATIONS;
+        Arrays.fill(nodes, null);
         if (base != null) {
             base.close();
             base = null;

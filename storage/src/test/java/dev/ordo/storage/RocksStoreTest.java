@@ -392,4 +392,15 @@ class RocksStoreTest {
             await().atMost(Duration.ofSeconds(60)).until(() -> store.getFlushedSeqno() == 6);
         }
     }
+
+    @Test
+    void closedSnapshotRetainsNoGeneration() {
+        try (RocksStore store = openStore("store", Duration.ZERO)) {
+            writeEntry(store, 1, new byte[1]);
+            LayeredSnapshot snapshot = (LayeredSnapshot) store.acquireSnapshot();
+            snapshot.close();
+            awaitReclamation(store);
+            assertThat(snapshot.layers().getPinnedGenerations()).isEmpty();
+        }
+    }
 }
