@@ -105,25 +105,22 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ### Open
 
-- [A RETURN or BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
-- [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
+- [A BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
 - [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
-- [A data-only dump with --inserts does not restore under SET EXPRESSION ... NOT VALID](bug-data-only-inserts-are-not-restored.md)
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
-- [A locking query with more rows than its fetch size is not replayed](bug-fetchval-with-inner-lock-is-not-replayed.md)
 - [A range reservation in two statements repeats values](bug-two-statement-reservation-repeats-values.md)
 - [A restart beside an absent voter stops commits for 10 s](bug-restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
+- [A rewrite of a referenced table stops a subscriber before the upgrade is finalized](bug-parent-rewrite-before-finalization-stops-subscriber.md)
 - [A rollback without a witness loses a commit](bug-rollback-without-witness-loses-commit.md)
 - [A row that changes in memory is served](bug-memory-error-changes-row.md)
+- [A swap of unique values reset a subscriber's own columns](bug-swap-resets-subscriber-columns.md)
 - [An unstaged large commit delays others](bug-unstaged-large-commit-delays-others.md)
-- [Concurrent large transactions exhaust a small heap](bug-concurrent-large-transactions-exhaust-heap.md)
 - [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
-- [On slightly slow links, clients queue and nothing is refused](bug-k49-late-refusals-on-slow-links.md)
+- [Debezium's incremental snapshot fails on a hot row](bug-debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](bug-large-message-on-slow-links-ends-leases.md)
-- [Rows of 400 KB starve a large transaction at their site](bug-medium-rows-starve-large-transaction.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](bug-deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](bug-long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
@@ -131,31 +128,38 @@ One entry for each design decision: the problem, the options with their numbers,
 ### Fixed
 
 - [%ROWTYPE kept the old columns](bug-rows-rowtype-after-alter-table-in-block.md)
+- [(alias).column ignored column aliases](bug-aliased-field-is-not-found.md)
 - [A %ROWTYPE variable lost fields after DDL](bug-rowtype-variable-loses-fields.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](bug-body-assigns-wrong-column-after-rename.md)
 - [A CALL that wrote nothing committed the request id](bug-request-id-taken-by-read-only-call.md)
+- [A CHECK on a whole row made pg_dump fail](bug-whole-row-check-breaks-pg-dump.md)
 - [A COMMIT that was refused for lack of workers left its block open](bug-refused-commit-leaves-transaction-open.md)
 - [A COPY's notices had no limit](bug-copy-notices-are-unbounded.md)
 - [A COPY's trigger events exhausted the heap](bug-copy-trigger-events-exhaust-heap.md)
 - [A DELETE before a TRUNCATE stopped a subscriber](bug-truncate-after-delete-stops-subscriber.md)
 - [A DELETE beside REPLICA IDENTITY FULL exhausted every heap](bug-published-delete-crashes-all-sites.md)
+- [A Flyway instance that has waited for its lock applies a migration twice](bug-flyway-applies-migration-twice.md)
 - [A MAXVALUE below a reserved block is refused](bug-maxvalue-below-reserved-block-is-refused.md)
 - [A RETURN body depended on its caller's settings](bug-body-depends-on-caller-settings.md)
+- [A RETURN body needed its caller's USAGE on schemas](bug-body-needs-callers-schema-usage.md)
 - [A RETURN body reached a SECURITY DEFINER function without USAGE](bug-body-calls-definer-without-usage.md)
 - [A RETURN or BEGIN ATOMIC body was bound again at each call](bug-standard-body-binds-again.md)
 - [A `RETURN` or `BEGIN ATOMIC` body kept a schema's former name](bug-schema-rename-breaks-return-body.md)
 - [A `jsonb` index made its table unwritable at sites of 0.1.0](bug-upgrade-jsonb-key-blocks-old-sites.md)
+- [A backup of a site without rows verified](bug-backup-of-empty-site-verifies.md)
 - [A backward clock step stops the cluster](bug-backward-clock-step-stops-cluster.md)
 - [A batch of updates with long IN lists never committed](bug-filtered-updates-never-commit.md)
 - [A bound FOR UPDATE portal returned deleted rows](bug-bound-portal-locks-deleted-rows.md)
 - [A bound locking portal with LIMIT returned too few rows](bug-bound-portal-with-limit-returns-too-few-rows.md)
 - [A bound portal made an update of a hot row abort](bug-bound-portal-aborts-hot-update.md)
+- [A bridge that forms or heals stalls commits](bug-k36-bridge-forms-and-heals.md)
 - [A call that wrote only in replay committed without its request id](bug-request-id-omitted-from-replayed-call.md)
 - [A cap of all links in two steps ends leases](bug-k48-link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](bug-import-swaps-columns-under-capitalized-header.md)
 - [A cascade ran without a search path](bug-error-cascade-runs-without-search-path.md)
 - [A chained replica drops open requests](bug-chained-replica-drops-requests.md)
 - [A change of to_char outdated indexes of 0.2.0](bug-upgrade-outdates-to-char-index.md)
+- [A check that calls an earlier RETURN body left its restored table empty](bug-earlier-return-body-loses-restored-rows.md)
 - [A column merged by USING lost its scale](bug-k16-using-column-loses-scale.md)
 - [A committed transaction was answered with 53200](bug-committed-transaction-reports-53200.md)
 - [A committed update answered XX000](bug-committed-update-reports-enum-error.md)
@@ -167,20 +171,27 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A cursor WITH HOLD followed later settings](bug-hold-cursor-keeps-settings.md)
 - [A cursor lost rows under a locking WITH query](bug-locked-with-query-loses-cursor-rows.md)
 - [A cursor omitted rows after a failed FETCH](bug-cursor-skips-rows-after-failed-fetch.md)
+- [A cursor on a locking view returned rows that its transaction had deleted](bug-cursor-on-locking-view-returns-changed-rows.md)
 - [A cut-off site answered `SHOW ordo.seqno` unmarked](bug-show-seqno-unmarked-at-cut-off-site.md)
 - [A damaged block at start-up causes a crash loop](bug-damaged-block-crash-loop.md)
 - [A data-only dump under SET EXPRESSION ... NOT VALID did not restore](bug-dump-of-unvalidated-expression-is-not-restored.md)
+- [A data-only dump with --inserts did not restore under SET EXPRESSION ... NOT VALID](bug-data-only-inserts-are-not-restored.md)
 - [A dead site keeps an advisory lock](bug-dead-site-keeps-advisory-lock.md)
 - [A deferred NOT VALID key fails on an older orphan](bug-deferred-not-valid-key-fails-on-orphan.md)
 - [A division ran before the condition that guards it](bug-division-precedes-its-guard.md)
 - [A dump and its restore removed a leading U+FEFF](bug-dump-round-trip-strips-bom.md)
 - [A dump cut a `char(n)` default to one character](bug-dump-truncates-char-default.md)
+- [A dump had the constraints of an unfinished schema change](bug-dump-has-pending-constraints.md)
 - [A failed fsync damaged the archive](bug-k68-failed-fsync-damages-archive.md)
 - [A fast clock stops a stamper](bug-fast-clock-stops-stamper.md)
+- [A flush on a slow disk could fail the store](bug-flush-during-write-stop-fails-store.md)
 - [A former only voter deposes the majority](bug-reverted-sole-voter-deposes-majority.md)
 - [A former owner kept its privileges](bug-former-owner-keeps-privileges.md)
+- [A former serial column repeated its identity values after a restore](bug-identity-after-serial-restarts-after-restore.md)
 - [A function captured a call in a stored definition](bug-replaced-function-captures-stored-call.md)
+- [A function with an empty search path stored any value in a generated column](bug-hardened-function-stores-generated-value.md)
 - [A function's result was exempt like an escrow column](bug-function-result-escapes-certification.md)
+- [A function's whole row showed its column aliases](bug-whole-row-of-function-shows-aliases.md)
 - [A joined volatile subquery ran for each row](bug-rows-random-window-recomputed-in-join.md)
 - [A kill during a log write stops a bare majority for 60 s](bug-kill-during-log-write-stops-majority.md)
 - [A large COPY is not staged if Sync arrives late](bug-late-sync-prevents-staged-copy.md)
@@ -196,11 +207,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A locking cursor on an ordered view returned deleted rows](bug-locking-cursor-on-ordered-view.md)
 - [A locking cursor's hidden column captured ORDER BY](bug-hidden-column-captures-order-by.md)
 - [A locking portal with side effects returns changed rows](bug-locking-portal-with-side-effects-returns-changed-rows.md)
+- [A locking query with more rows than its fetch size was not replayed](bug-fetchval-with-inner-lock-is-not-replayed.md)
 - [A log repair on a slow link never makes progress](bug-log-repair-silences-its-source.md)
 - [A migration in a DO block omitted unrelated reads under load](bug-do-block-migration-under-load-loses-updates.md)
 - [A migration in a DO block omitted unrelated reads](bug-do-block-migration-loses-update.md)
 - [A migration of 60 tables never committed](bug-migration-of-many-tables-never-commits.md)
 - [A migration that added and filled two columns stopped a subscriber](bug-backfill-migration-stops-subscriber.md)
+- [A migration that dropped or replaced a unique index stopped a subscriber](bug-replaced-index-stops-subscriber.md)
 - [A migration with a new owner or schema failed internally](bug-migration-with-new-owner-fails.md)
 - [A migration's unreplayable expression conflicts with every writer](bug-migration-check-aborts-beside-writer.md)
 - [A new column captured a BEGIN ATOMIC body's parameter](bug-new-column-captures-body-parameter.md)
@@ -208,12 +221,17 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A non-ASCII ORDO_PASSWORD was replaced in the C locale](bug-init-replaces-non-ascii-password.md)
 - [A parameter could not have a type that its transaction had created](bug-parameter-of-new-type-fails.md)
 - [A parameter with two uses took the first type](bug-accepted-parameter-with-inconsistent-types.md)
+- [A peer with slow links and a longer log blocks the resumption after an outage](bug-slow-peer-blocks-resumption.md)
 - [A peer's damaged log record blocks a rejoin](bug-damaged-log-record-blocks-rejoin.md)
+- [A point-in-time restore on a full disk omitted the archive](bug-point-in-time-restore-on-full-disk-lacks-commits.md)
 - [A portal returned later and rolled-back rows](bug-portal-returns-later-and-rolled-back-rows.md)
 - [A power loss that tears a log's header and its tail at a majority stops the cluster](bug-torn-header-and-tail-halt-cluster.md)
 - [A prepared statement returned values under the wrong names](bug-prepared-statement-swaps-columns.md)
+- [A quoted path in ordo.conf was taken as a relative one](bug-quoted-archive-directory-is-relative.md)
 - [A raised failure timeout blocks the rejoin](bug-raised-failure-timeout-blocks-rejoin.md)
 - [A range reservation conflicted with its own nextval](bug-range-reservation-conflicts-with-itself.md)
+- [A range reservation got no answer for 14 s](bug-range-reservation-has-no-answer.md)
+- [A range reservation in one statement included values of other sites](bug-range-reservation-falls-back-to-setval.md)
 - [A range reservation repeated sequence values](bug-range-reservation-repeats-values.md)
 - [A read of an escrow column through a MATERIALIZED query conflicted](bug-materialized-query-hides-escrow-read.md)
 - [A read-only savepoint left a transaction without a read set](bug-read-only-savepoint-loses-commit.md)
@@ -222,23 +240,29 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A record result became NULLs](bug-rows-record-result-becomes-nulls.md)
 - [A recursive modification could overflow the stack before its depth limit](bug-recursive-modification-overflows-stack.md)
 - [A recursive query computed a joined volatile subquery once](bug-recursion-keeps-volatile-subquery.md)
+- [A regtype literal in a view prevented renaming its type](bug-regtype-literal-blocks-rename.md)
 - [A reload after TRUNCATE stalled all sites](bug-truncate-and-reload-stalls-apply.md)
 - [A removal that must be refused applies later](bug-site-removal-applies-after-failure.md)
 - [A removed site serves its old checkpoint](bug-removed-site-serves-checkpoint.md)
 - [A removed site's checkpoint causes a false fork](bug-checkpoint-of-removed-site-causes-false-fork.md)
 - [A rename while a view was dropped made a body delete all rows](bug-recreated-view-makes-body-delete-all-rows.md)
+- [A repeated query of DDL ignored statement_timeout](bug-repeated-ddl-has-no-answer.md)
 - [A replay over deleted rows stalls all sites](bug-replay-over-deleted-rows-stalls-all-sites.md)
 - [A replay's outcome depended on the plan cache](bug-search-path-plan-cache-diverges-replay.md)
+- [A replayed locking portal was not serializable](bug-replayed-portal-is-not-serializable.md)
+- [A replica deletes the last copy of commits that a forced recovery has lost](bug-replica-deletes-lost-commits.md)
 - [A replica drops commits while it sends large rows](bug-replica-drops-commits-beside-large-rows.md)
 - [A replica stays with an upstream that receives nothing from it](bug-replica-stays-after-one-way-failure.md)
 - [A replica that is ahead of a forced recovery hangs](bug-replica-ahead-after-recovery.md)
 - [A replica that is removed during its copy still receives all rows](bug-removed-replica-keeps-copying.md)
+- [A replica's backup lacked commits after a stop on a full disk](bug-replica-backup-after-failed-flush-lacks-commits.md)
 - [A reset of an unseen escrow row became a difference](bug-escrow-reset-becomes-difference.md)
 - [A restart erases the evidence of a reverted volume](bug-restart-erases-rollback-evidence.md)
 - [A restarted statement could deadlock on an inherited lock](bug-inherited-lock-deadlocks.md)
 - [A restore followed the history that recover-majority had discarded](bug-archive-restores-discarded-history.md)
 - [A restore from a mount point failed on lost+found](bug-restore-fails-on-lost-and-found.md)
 - [A restore left the tables of an ordinary owner empty](bug-dump-restore-loses-rows-of-ordinary-owner.md)
+- [A restore refused a trigger on a table with a generated column](bug-upgraded-trigger-is-not-restored.md)
 - [A restored cluster repeated stream positions](bug-restore-reuses-stream-positions.md)
 - [A restored dump lacked a table whose CHECK names a row type](bug-restore-omits-table-with-row-type-check.md)
 - [A restored dump lacked an index on a RETURN body](bug-restore-omits-unique-index.md)
@@ -264,6 +288,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A setval beside two updates stopped a subscriber](bug-change-stream-order-stops-subscriber.md)
 - [A silent survivor counts as consenting to a forced recovery](bug-silent-survivor-consents-to-recovery.md)
 - [A site served its diverged state after an internal error in replay](bug-k28-local-replay-error-serves-diverged-state.md)
+- [A site that catches up on large rows exhausts its heap](bug-large-rows-backlog-check.md)
+- [A site that has missed a large row never rejoins over slow links](bug-large-row-stops-lagging-site.md)
 - [A site that was down during the upgrade from 0.1.0 ran under neither release](bug-upgrade-halts-site-that-was-down.md)
 - [A site three links from the sequencer counts as cut off](bug-k45-site-three-links-away.md)
 - [A site with a smaller heap crashed at every start](bug-smaller-heap-crash-loop.md)
@@ -277,6 +303,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A start before the archive's volume was mounted left a silent gap](bug-archive-silent-gap-after-restart.md)
 - [A strict read after Parse and Flush was outdated](bug-strict-read-after-prepare-is-outdated.md)
 - [A subquery of equal text removed a view's filter](bug-rows-equal-subquery-text-drops-filter.md)
+- [A subquery with a MATERIALIZED query evaluated its unused columns](bug-materialized-query-evaluates-unused-column.md)
 - [A subscriber never left a cut-off site](bug-subscriber-stays-at-cut-off-site.md)
 - [A subscriber's initial copy omitted a generated key column](bug-initial-copy-omits-generated-key.md)
 - [A successful dump did not restore](bug-dump-is-not-restorable.md)
@@ -284,6 +311,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A table's expressions ignored the search path](bug-rows-definition-ignores-search-path.md)
 - [A torn sector loses a commit](bug-damaged-sector-loses-commit.md)
 - [A transaction left its imported snapshot](bug-imported-snapshot-moves.md)
+- [A trigger made a checkout erase other sales](bug-trigger-loses-escrow-sales.md)
+- [A trigger that derives an escrow column aborted checkouts](bug-derived-escrow-column-aborts-checkout.md)
 - [A type change in steps made a RETURN body read other columns](bug-type-change-makes-body-read-other-column.md)
 - [A unique index of 0.1.0 on AT TIME ZONE 'MSK' accepted a duplicate](bug-unique-msk-index-accepts-duplicate.md)
 - [A view of 0.1.0 failed after the upgrade](bug-upgrade-breaks-star-view.md)
@@ -295,17 +324,22 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A volatile function in FROM ran twice](bug-rows-volatile-function-in-from-runs-twice.md)
 - [A volatile key was evaluated twice](bug-rows-volatile-key-evaluated-twice.md)
 - [A volatile set-returning call ran for rows beyond the limit](bug-set-returning-call-runs-before-limit.md)
+- [A widened generated column gained digits](bug-widened-generated-column-gains-digits.md)
 - [ADD COLUMN shifted a view's columns](bug-rows-view-columns-shift-after-add-column.md)
 - [ALTER TYPE parsed a quoted default as the new type](bug-type-change-parses-default-again.md)
 - [AND CHAIN lost the access mode after an error](bug-rows-and-chain-after-error.md)
 - [About one in 400 asyncpg logins failed](bug-asyncpg-login-fails-on-nonce.md)
 - [After ALTER TYPE, ON CONFLICT missed a partial index](bug-type-change-breaks-partial-upsert.md)
 - [After RENAME COLUMN, a BEGIN ATOMIC body deleted every row](bug-renamed-column-makes-body-delete-all-rows.md)
+- [After UPDATE ... FROM, an escrow read counted for the wrong row](bug-update-from-misattributes-escrow-read.md)
+- [After a repeated join, a selected key did not identify its escrow row](bug-repeated-join-misattributes-escrow-read.md)
 - [After a self-join, an escrow read counts for the wrong row](bug-self-join-misattributes-escrow-read.md)
+- [After the upgrade, queries ignored an index whose time zone is a column](bug-upgrade-disables-index-on-zone-column.md)
 - [An UPDATE of no row in WITH left the request id set](bug-request-id-survives-update-in-with.md)
 - [An absent site cannot copy from added sites](bug-absent-site-cannot-copy-from-added-sites.md)
 - [An aggregate sorted by another value than its argument](bug-aggregate-sorts-by-second-evaluation.md)
 - [An array function blocked an event loop](bug-array-function-blocks-event-loop.md)
+- [An earlier index on a time zone prevented the replay of other statements](bug-earlier-index-denies-replay.md)
 - [An early abort gave a false 23505](bug-early-abort-false-unique-violation.md)
 - [An early abort showed the values of a transaction that never committed](bug-early-abort-exposes-lost-transaction.md)
 - [An empty "char" stopped a binary subscriber](bug-empty-char-stops-binary-subscriber.md)
@@ -323,6 +357,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An index on a cast made its column NULL](bug-rows-index-on-identity-cast.md)
 - [An intermediate NULL in a new column stopped a subscriber](bug-migration-order-stops-subscriber.md)
 - [An interrupted restore stops the majority](bug-interrupted-restore-stops-majority.md)
+- [An offline backup to a full disk lacked commits](bug-offline-backup-on-full-disk-lacks-commits.md)
 - [An operator ran before the condition that guards it](bug-operator-precedes-its-guard.md)
 - [An outdated clean stop file loses a commit](bug-outdated-clean-stop-file-loses-commit.md)
 - [An unprepared query failed beside ADD COLUMN](bug-unprepared-query-fails-beside-add-column.md)
@@ -337,17 +372,24 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Chunks on links under 1 Mbit/s end leases](bug-k51-chunks-on-slow-links-end-leases.md)
 - [Colliding array hashes exceeded the replay budget](bug-replay-hash-collisions.md)
 - [Compression training exhausts the heap](bug-model-training-exhausts-heap.md)
+- [Concurrent large transactions exhausted a small heap](bug-concurrent-large-transactions-exhaust-heap.md)
 - [Concurrent reads of one large `jsonb` row exhausted the heap](bug-concurrent-jsonb-reads-exhaust-heap.md)
 - [DDL at an upgraded site crashed the sites of 0.1.0](bug-upgrade-ddl-crashes-old-sites.md)
 - [DECLARE WITH HOLD depended on how the request was split](bug-late-sync-refuses-hold-cursor.md)
 - [DISTINCT over a deleting WITH query lost a row](bug-rows-distinct-over-deleting-with-query.md)
+- [DROP CASCADE left a body that prevented a later rename](bug-cascade-leaves-body-that-blocks-rename.md)
 - [DROP TABLE of a large table stalls write-behind](bug-drop-table-stalls-write-behind.md)
 - [Damaged store metadata prevents every start](bug-damaged-store-metadata-blocks-start.md)
+- [Debezium delivered NULL as 'NULL' or false](bug-debezium-replaces-null-values.md)
+- [Debezium missed the deletions of a migration that rewrote the table](bug-debezium-misses-deletions-before-rewrite.md)
+- [Debezium misses commits if it takes its snapshot with an existing slot](bug-debezium-snapshot-leaves-gap.md)
 - [Deferred checks exhausted the heap](bug-deferred-checks-exhaust-heap.md)
+- [Definitions of 0.2.0 were missing after a dump and restore](bug-upgraded-definitions-are-not-restored.md)
 - [Deleting duplicates and adding a primary key deleted a subscriber's live row](bug-migration-delete-uses-new-key.md)
 - [Django's widening migrations rewrote their table](bug-django-widening-rewrites-table.md)
 - [Draws after ALTER SEQUENCE exhausted a small range](bug-altered-sequence-is-exhausted-early.md)
 - [EXECUTE of a long text exhausted the heap](bug-dynamic-sql-exhausts-heap.md)
+- [Equal expressions in another spelling were not recognized](bug-equal-expressions-are-not-recognized.md)
 - [Escrow reads were attributed to the wrong rows](bug-escrow-read-is-misattributed.md)
 - [Escrow sales were lost under several search paths](bug-escrow-sale-lost-across-schemas.md)
 - [FOR UPDATE with a fetch size returned deleted rows](bug-fetch-size-locks-changed-rows.md)
@@ -359,6 +401,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Keys were processed before AFTER triggers of any name](bug-k16-foreign-keys-precede-triggers.md)
 - [Lasting write errors end the process](bug-write-errors-end-the-process.md)
 - [Lock waiters took all workers](bug-lock-waiters-block-unlock.md)
+- [Lost payloads are fetched too slowly from distant peers](bug-lost-payloads-are-fetched-slowly.md)
 - [Many TRUNCATEs in one transaction stalled all sites](bug-many-truncates-stall-all-sites.md)
 - [Many consumers of one large row exhausted the heap](bug-consumers-of-large-rows-crash-site.md)
 - [Many large rows on slow links end leases](bug-large-rows-on-slow-links-end-leases.md)
@@ -366,14 +409,19 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Moved data directories stop the cluster](bug-k45-moved-directories-stop-the-cluster.md)
 - [Net changes stopped a subscriber with a partial or expression index](bug-altered-table-order-stops-subscriber.md)
 - [ON CONFLICT updated a row that its own trigger had changed](bug-k13-upsert-updates-row-of-own-trigger.md)
+- [Object names in literals lost a table or a view in a restore](bug-object-literal-is-not-restored.md)
 - [Omitting a generated key column stopped every subscriber](bug-omitted-generated-key-stops-subscriber.md)
+- [On slightly slow links, clients queue and nothing is refused](bug-k49-late-refusals-on-slow-links.md)
 - [One client could use up the advisory locks or the pending logins](bug-k34-shared-limits-lock-others-out.md)
 - [One conflict halted a cluster that was restored from a backup of 0.1.0](bug-restored-old-backup-halts-sites.md)
 - [One fast clock ended a point-in-time restore early](bug-k7-fast-clock-ends-restore-early.md)
+- [One large row stops a replica behind a slow link](bug-large-row-stops-replica.md)
 - [One session's search path changed the column names of others](bug-shared-plan-mislabels-columns.md)
 - [One site with capped links delays the others](bug-k50-one-capped-site-slows-others.md)
 - [One site's full disk refuses the updates of its replicas](bug-full-upstream-refuses-replica-updates.md)
 - [One stalled upload blocked all large messages](bug-stalled-upload-blocks-large-messages.md)
+- [Open cursors stopped the apply thread for 20 s](bug-open-cursors-stall-apply-thread.md)
+- [Open read-only transactions beside large commits crashed a majority](bug-open-snapshots-crash-majority.md)
 - [PREPARE and Parse checked table privileges](bug-prepare-checks-privileges.md)
 - [Parse alone started the idle transaction timeout](bug-prepare-starts-idle-transaction-timeout.md)
 - [Pauses at three quarters of the capacity count as overload](bug-k81-pauses-count-as-overload.md)
@@ -395,10 +443,12 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Renaming or dropping a role orphaned its request ids](bug-request-id-after-role-rename.md)
 - [Replay of SKIP LOCKED ignored claims](bug-skip-locked-replay-ignores-claims.md)
 - [Retaking a lost transaction lock succeeded](bug-lost-transaction-lock-is-retaken.md)
+- [Rows of 400 KB starved a large transaction at their site](bug-medium-rows-starve-large-transaction.md)
 - [SET (a, b) = (SELECT ...) ran its subquery for each column](bug-rows-multiple-column-assignment-repeats-subquery.md)
 - [SET ROLE outlived the revocation of the membership](bug-set-role-outlives-revocation.md)
 - [Sequences repeated values around setval and undone DDL](bug-sequence-anomalies.md)
 - [Session and slot functions ignored SECURITY DEFINER](bug-site-functions-ignore-function-owner.md)
+- [Shifted unique values stopped a subscriber if their type changed too](bug-swap-with-type-change-stops-subscriber.md)
 - [Some statements lacked PostgreSQL's privilege checks](bug-missing-privilege-checks.md)
 - [Statements queued for workers without a bound](bug-k44-statements-queue-for-workers.md)
 - [TABLE in a RETURN body blocked migrations](bug-table-command-in-body-blocks-migrations.md)
@@ -414,6 +464,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The last site quarantines the only copy](bug-last-site-quarantines-only-copy.md)
 - [The plan cache exhausted the heap](bug-plan-cache-exhausts-heap.md)
 - [The upgrade from 0.1.0 forgot request ids and locks](bug-upgrade-forgets-ids-and-locks.md)
+- [The upload timer retains a closed session](bug-upload-timer-retains-closed-session.md)
 - [The wait for absent voters ends beside a connected holder](bug-wait-ends-beside-connected-holder.md)
 - [Three invalid statements gave a misleading result](bug-k10-invalid-statements-accepted.md)
 - [Transactions of 240 MB ended the leases](bug-concurrent-large-transactions-stall-sales.md)
@@ -424,6 +475,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [USING could not read a column that its statement drops](bug-error-alter-table-subcommand-order.md)
 - [Undoing ALTER SEQUENCE ... CACHE took values back](bug-sequence-repeats-after-undone-alter.md)
 - [Undone escrow writes made a commit exceed the payload limit](bug-escrow-capture-exceeds-payload-limit.md)
+- [Unrelated DDL aborted the commit of Flyway's history row](bug-schema-change-overtakes-history-row.md)
 - [Widening a column left an expression index stale](bug-rows-expression-index-after-widening.md)
 - [Widening a numeric primary key made every key NULL](bug-rows-numeric-primary-key-widened.md)
 - [`'now'` in a parameter or a COPY field was the wall clock](bug-now-input-is-wall-clock.md)
@@ -432,23 +484,32 @@ One entry for each design decision: the problem, the options with their numbers,
 - [`keep-store` does not start the site](bug-keep-store-does-not-start-site.md)
 - [`now()` was not the time of BEGIN](bug-now-is-time-of-begin.md)
 - [`pg_dump` failed in every archive format](bug-pg-dump-archive-formats-fail.md)
+- [`pg_restore --jobs 8` lost triggers](bug-parallel-restore-loses-triggers.md)
 - [`pg_restore --jobs` can fail to create indexes and constraints](bug-parallel-restore-omits-indexes.md)
 - [`pg_restore --jobs` left large tables empty](bug-parallel-restore-leaves-table-empty.md)
 - [`pg_restore --jobs` left tables empty beside the DDL of other jobs](bug-parallel-restore-fails-beside-other-jobs.md)
+- [`pg_restore --jobs` left tables out of their publication](bug-parallel-restore-omits-published-tables.md)
+- [`pg_restore --jobs` lost GRANTs and REVOKEs](bug-parallel-restore-loses-privileges.md)
+- [`recover-majority` takes sites for lost that answer with an error](bug-full-sites-are-taken-for-lost.md)
+- [`regtype` does not resolve an array type's name](bug-array-type-name-is-not-resolved.md)
 - [`set_config('ordo.client_id', ...)` in a block lost read-your-writes](bug-client-id-set-config-misses-own-commit.md)
 - [`set_config` with NULL kept the setting](bug-set-config-null-keeps-request-id.md)
 - [asyncpg's `fetchval()` aborted on a hot row](bug-fetchval-aborts-on-hot-row.md)
 - [currval followed the aborted attempt of a restarted statement](bug-currval-follows-aborted-attempt.md)
+- [engine.skip_seqno could discard a commit after a power loss](bug-skip-after-power-loss-discards-commit.md)
 - [engine.skip_seqno could not pass two failing entries](bug-second-skip-undoes-first.md)
 - [engine.skip_seqno discarded an acknowledged commit](bug-skip-discards-acknowledged-entry.md)
 - [fetchval of one locked row with a side effect got 40001](bug-locking-fetchval-aborts-on-hot-row.md)
 - [lastval went back after a replay](bug-lastval-goes-back-after-replay.md)
 - [nextval decreased after an undone ALTER SEQUENCE](bug-sequence-decreases-after-undone-alter.md)
+- [nextval got 40001 beside range reservations](bug-nextval-fails-beside-setval.md)
 - [nextval repeated values after ALTER SEQUENCE](bug-altered-sequence-repeats-values.md)
 - [ordo import ignored --date-order in the schema](bug-import-ignores-date-order-in-schema.md)
 - [ordo import refused schemas that name session functions](bug-import-refuses-session-functions.md)
+- [pg_dump cut a `bpchar` default to one character](bug-dump-truncates-bpchar-default.md)
 - [pg_dump left three more kinds of name unqualified](bug-dump-leaves-names-unqualified.md)
 - [pg_dump omitted the stored values under SET EXPRESSION ... NOT VALID](bug-dump-loses-values-under-unvalidated-expression.md)
+- [pg_restore --jobs left tables of 20 MB empty](bug-parallel-restore-exceeds-session-memory.md)
 - [pgjdbc's CallableStatement failed with an OUT parameter](bug-callable-statement-fails.md)
 - [pgjdbc's own retry lost the request id](bug-request-id-lost-in-driver-retry.md)
 - [recover-majority at two survivors at once split them](bug-concurrent-recover-majority-splits-survivors.md)
