@@ -2,6 +2,7 @@ package dev.ordo.sql.ddl;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import dev.ordo.sql.ResolvedNames;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.DdlStatement;
 import dev.ordo.sql.ast.QualifiedName;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * privileges of whoever uses them. Such a text is rewritten to denote what it did. If that fails, the statement is refused.
  */
 final class StoredDefinitionGuard {
-    /** Stands for the earlier statement whose cascade a change completes. */
-    private static final DdlStatement EARLIER_DROP = new DdlStatement.Drop(List.of(), false, true);
+    /** Stands for the drop of a routine by ALTER TABLE. */
+    private static final DdlStatement ROUTINE_DROP = new DdlStatement.Drop(List.of(), false, true);
 
     private final DdlContext context;
     private final Catalog oldCatalog;
@@ -175,7 +177,7 @@ final class StoredDefinitionGuard {
             if (((Routine) owner).bodyStatus() != Routine.BodyStatus.CASCADED) {
                 throw createRefusal(owner);
             }
-            dropOwner(EARLIER_DROP, owner);
+            dropOwner(ROUTINE_DROP, owner);
             return;
         }
         // Only its owner may give a meaning to a definition that had none.
@@ -208,9 +210,9 @@ final class StoredDefinitionGuard {
         }
         boolean cascades = statement instanceof DdlStatement.Drop drop
                 ? drop.cascade()
-                : definition.isStatement() && cascadesFromColumn(statement);
+                : definition.isStatement() && expected != null && cascadesFromColumn(statement, old);
         if (text == null && cascades) {
-            dropOwner(statement, owner);
+            dropOwner(statement instanceof DdlStatement.Drop ? statement : ROUTINE_DROP, owner);
             return;
         }
         if (text == null) {
@@ -226,17 +228,42 @@ final class StoredDefinitionGuard {
         context.editor.put(rewritten);
     }
 
-    private static boolean cascadesFromColumn(DdlStatement statement) {
-        return statement instanceof DdlStatement.AlterTable alter
-                && alter.actions().stream()
-                        .anyMatch(action -> action instanceof AlterTableAction.DropColumn drop && drop.cascade());
+    /** Returns whether statement drops, with CASCADE, a column that old uses. */
+    private boolean cascadesFromColumn(DdlStatement statement, StoredDefinition old) {
+        if (!(statement instanceof DdlStatement.AlterTable alter)) {
+            return false;
+        }
+        Set<String> names = new HashSet<>();
+        for (AlterTableAction action : alter.actions()) {
+            if (action instanceof AlterTableAction.DropColumn drop && drop.cascade()) {
+                names.add(drop.column());
+            }
+        }
+        return !names.isEmpty()
+                && listUsedColumns(old)
+                        .anyMatch(used -> oldCatalog.findObject(used.oid()) instanceof Table table
+                                && table.columns().stream()
+                                        .anyMatch(column ->
+                                                column.id() == used.columnId() && names.contains(column.name()))
+                                && DefinitionRewriter.getColumns(context.getCatalog(), used.oid()).stream()
+                                        .noneMatch(column -> column.id() == used.columnId()));
+    }
+
+    /** Returns the objects and columns that old reads, and the columns that it assigns. */
+    private Stream<View.Dependency> listUsedColumns(StoredDefinition old) {
+        ResolvedNames names = old.resolveNames(oldCatalog, context.support);
+        return Stream.concat(
+                names.dependencies().stream(),
+                names.targets().stream()
+                        .filter(View.Dependency.class::isInstance)
+                        .map(View.Dependency.class::cast));
     }
 
     private void dropOwner(DdlStatement statement, SchemaObject owner) {
         StoredDefinitionGuard guard = new StoredDefinitionGuard(context);
         context.sendNotice("drop cascades to " + AccessControl.describeKind(owner) + " " + owner.name());
-        // A rename must not drop a column or an index that uses the routine.
-        new DropCommands(context, !statement.equals(EARLIER_DROP)).dropObject(owner);
+        // ALTER TABLE must not drop a column or an index that uses the routine.
+        new DropCommands(context, !statement.equals(ROUTINE_DROP)).dropObject(owner);
         guard.preserveDefinitions(statement);
     }
 

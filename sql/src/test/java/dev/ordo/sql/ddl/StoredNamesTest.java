@@ -71,4 +71,14 @@ class StoredNamesTest {
         assertThat(database.query("SELECT classid::regclass FROM pg_depend WHERE refobjid = 'orders'::regclass"))
                 .containsExactly("pg_attrdef");
     }
+
+    @Test
+    void cascadeFromAnUnrelatedColumnDropsNoRoutine() {
+        database.executeScript("""
+                CREATE TABLE rates (rate int, note text); INSERT INTO rates VALUES (7);
+                CREATE FUNCTION get_rate() RETURNS int RETURN (SELECT max(rate) FROM rates)""");
+        assertThatThrownBy(() -> database.execute("ALTER TABLE rates DROP note CASCADE, ALTER rate TYPE bigint"))
+                .hasMessageContaining("would denote another object");
+        assertThat(database.query("SELECT get_rate()")).containsExactly("7");
+    }
 }
