@@ -20,7 +20,7 @@ Cost: those refusals, and slower logins at a saturated site. The sessions that c
 What remains: on one core, the slowest answer took 2.9 and 2.3 s in two runs. In another, on a busier machine, it took 4.9 s, and the site briefly lost its lease.
 
 The scheduler's statistics show why: the cold commit path fills the core at a raised priority. The engine's timer, which renews the lease, ran for 0.4 s of 13 s and waited for 12 s,
-so it now has that priority too. The loop with the new sessions starves in the same way. Raising it for 30 s after the catch-up still left an answer of 3.8 s,
+so it now has that priority too. One of two later restarts still lost the lease. The loop with the new sessions starves in the same way. Raising it for 30 s after the catch-up still left an answer of 3.8 s,
 and sites behind a restarted bridge fared worse, so that was undone. Equal priorities for all threads lost the lease.
 
 Test: `LoginPacingTest` and `EngineSchedulerTest`. `ContentionTest.keepsTheLeaseOfARestartedSiteWhileItsClientsReconnect` models the shortage of CPU, and is expected to fail.

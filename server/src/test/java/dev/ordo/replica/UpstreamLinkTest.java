@@ -1,5 +1,6 @@
 package dev.ordo.replica;
 
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -89,6 +90,26 @@ class UpstreamLinkTest {
             link.recordUpstreamState(true);
             assertThat(link.needsCandidate(1)).isEqualTo(step == 100);
         }
+    }
+
+    /** Small messages keep arriving, but from so long a queue that the replica's own payloads time out. */
+    @Test
+    void leavesUpstreamWhoseQueueOutlastsOwnPayloads() {
+        UpstreamLink link = new UpstreamLink(1, Duration.ofMillis(400), () -> nowMillis * 1_000_000);
+        link.offerChannel(createChannel(1));
+
+        for (int timeoutCount = 0; timeoutCount < 10; timeoutCount++) {
+            link.submitOwnPayload(new byte[] {1});
+            for (int step = 0; step < 26; step++) {
+                nowMillis += 100;
+                link.recordUpstreamState(true);
+            }
+            link.clearPendingPayloads();
+        }
+
+        assertStillFails(
+                "needsCandidate",
+                () -> assertThat(link.needsCandidate(2)).as("needsCandidate").isTrue());
     }
 
     private UpstreamLink leaveSlowUpstream() {
