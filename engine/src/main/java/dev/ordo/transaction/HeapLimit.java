@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps each transaction small enough for the site with the smallest heap, which holds all of its writes at once. */
 final class HeapLimit {
     private static final int HEAP_DIVISOR = 3;
+    private static final int SHARED_ENTRY_HEAP_DIVISOR = 8;
     private static final int CATALOG_HEAP_DIVISOR = 6;
 
     /** Lets an administrator change roles and privileges in a full catalog. */
@@ -36,7 +37,7 @@ final class HeapLimit {
 
     private final SiteServices site;
     private boolean isDeclared;
-    private volatile long maxTransactionBytes;
+    private volatile long maxSharedEntryBytes;
     private volatile @Nullable CapturedTables cachedTables;
     private final AtomicLong inFlightByteCount = new AtomicLong();
 
@@ -109,12 +110,12 @@ final class HeapLimit {
         return !hasSlot;
     }
 
-    /** Returns false while the commit of transaction and the submitted ones could exceed the limit of one transaction. It runs on the scheduler. */
+    /** Returns false while the commit of transaction and the submitted ones are too large to share an entry. It runs on the scheduler. */
     boolean tryBeginSubmission(RecordingTransaction transaction) {
         long submittedBytes = submittedBytesByTransaction.values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        if (submittedBytes > 0 && submittedBytes + transaction.inFlightByteCount > maxTransactionBytes) {
+        if (submittedBytes > 0 && submittedBytes + transaction.inFlightByteCount > maxSharedEntryBytes) {
             return false;
         }
         if (transaction.inFlightByteCount != 0) {
@@ -146,7 +147,7 @@ final class HeapLimit {
             return refusal;
         }
         transaction.inFlightByteCount = byteCount;
-        maxTransactionBytes = heap.byteCount() / HEAP_DIVISOR;
+        maxSharedEntryBytes = heap.byteCount() / SHARED_ENTRY_HEAP_DIVISOR;
         long limitBytes = heap.byteCount() / IN_FLIGHT_HEAP_DIVISOR;
         if (inFlightByteCount.addAndGet(byteCount) <= limitBytes) {
             return null;

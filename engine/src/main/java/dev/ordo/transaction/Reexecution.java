@@ -77,6 +77,7 @@ final class Reexecution {
     @Nullable
     RecordingTransaction tryReplace(RecordingTransaction transaction, StepRunner runner) {
         if (transaction.isSnapshotPinned()
+                || transaction.hasStreamingResults()
                 || !transaction.isRecording()
                 || !transaction.isReplayable()
                 || !transaction.getSteps().stream()

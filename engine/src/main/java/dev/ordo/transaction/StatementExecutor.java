@@ -132,8 +132,8 @@ final class StatementExecutor {
                         planStatement(query, allowsNewColumns, current), parameters, current, replayable));
         if (replayable == null) {
             current.disableReplay(VolatileCursor.REPLAY_OBSTACLE);
+            current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
         }
-        current.endStep(null, VolatileCursor.REPLAY_OBSTACLE);
         return new QueryResult(
                 source.query,
                 new BufferedResult(source.query.getColumns(), List.of(), 0, ""),

@@ -64,4 +64,12 @@ class SuspendedPortalReplayTest extends ServerFixture {
         otherClient.queryRows("INSERT INTO bookings VALUES (2)");
         assertThat(client.query("COMMIT")).startsWith("E:40001");
     }
+
+    @Test
+    void catalogReaderWithAPortalSurvivesUnrelatedDdl() throws IOException {
+        openPortal("SELECT id FROM seats ORDER BY id LIMIT 2 FOR UPDATE");
+        client.queryRows("SELECT relname FROM pg_class WHERE relname = 'seats'; INSERT INTO bookings VALUES (1)");
+        otherClient.queryRows("CREATE TABLE unrelated (id int)");
+        assertThat(client.query("COMMIT")).startsWith("C:COMMIT");
+    }
 }
