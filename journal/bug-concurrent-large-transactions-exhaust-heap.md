@@ -22,4 +22,7 @@ Cost: on a small heap, a transaction of over 1 MiB can wait for up to 20 s at a 
 connection. While the apply thread waits for the store, the site's lease can lapse. One transaction of a million small rows could
 alone exhaust that heap, so it now admits about 700,000. The limit hardly changes from a budget of 2 GB.
 
+The sizes are estimates, and the apply thread goes on after 20 s, so the bound is not proven. Under six writers of the largest
+transactions on saturated cores, the live heap reached about 300 of 410 MB, with some 25006 and 40003.
+
 Test: `HeapBudgetTest`, `TransactionEvictionTest`, `UnwrittenRowsTest`, `RocksStoreTest.spillsOneLargeEntryThatASnapshotPins`.

@@ -2,6 +2,7 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,5 +144,14 @@ class LockingCursorTest extends ServerFixture {
         client.queryRows("CREATE VIEW locked_seats AS SELECT id FROM seats FOR UPDATE");
         client.queryRows("CREATE VIEW first_seats AS SELECT id FROM seats ORDER BY id LIMIT 3");
         fetchAroundDeletion(query);
+    }
+
+    @Test
+    void lockingSubqueryInAJoinSkipsRows() throws IOException {
+        List<String> rows = client.queryRows("""
+        BEGIN; DECLARE c CURSOR FOR SELECT id FROM (SELECT id FROM seats FOR UPDATE) s JOIN seats USING (id);
+        DELETE FROM seats WHERE id = 3; FETCH ALL FROM c""");
+        ExpectedFailure.assertStillFails(
+                "deleted row", () -> assertThat(rows).as("deleted row").doesNotContain("3"));
     }
 }
