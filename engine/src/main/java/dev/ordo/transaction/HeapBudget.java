@@ -79,8 +79,11 @@ final class HeapBudget {
         long freeBytes = getLimitBytes() - reservedBytes - site.store.getOverlayBytes();
         long neededBytes = site.stateMachine.limitChunkHeap(entry, freeBytes);
         awaitedBytes = neededBytes == 0 ? 0 : neededBytes + getExcessPinnedBytes();
-        boolean isAdmitted =
-                neededBytes <= freeBytes || (isNegligible(site.store.getReclaimableBytes()) && !isOvercommitted());
+        // The origins pause their chunks beside one large unwritten entry, so only a backlog makes those wait.
+        boolean isSmallAddition = neededBytes == 0 && site.store.getBacklogPressure() == 0;
+        boolean isAdmitted = neededBytes <= freeBytes
+                || isSmallAddition
+                || (isNegligible(site.store.getReclaimableBytes()) && !isOvercommitted());
         if (isAdmitted) {
             awaitedBytes = 0;
         }
