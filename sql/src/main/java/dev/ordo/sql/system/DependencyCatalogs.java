@@ -12,6 +12,7 @@ import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.LiteralReferences;
 import dev.ordo.sql.catalog.NameRewriter;
 import dev.ordo.sql.catalog.Publication;
+import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.Sequence;
@@ -19,10 +20,13 @@ import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
+import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** pg_attrdef, pg_rewrite, and the part of pg_depend by which clients find serial columns and pg_dump orders a dump. */
 final class DependencyCatalogs {
@@ -95,16 +99,21 @@ final class DependencyCatalogs {
                         .forEach(
                                 oid -> dependencies.add(new Dependency(SystemOids.PG_PROC, object.oid(), oid, 0, 'n')));
                 routine.parameters().stream()
-                        .map(Routine.Parameter::defaultValue)
-                        .filter(Objects::nonNull)
-                        .flatMap(value -> findReferences(catalog, value).stream())
+                        .filter(parameter -> parameter.defaultValue() != null)
+                        .flatMap(
+                                parameter -> findReferences(
+                                        catalog,
+                                        Objects.requireNonNull(parameter.defaultValue()),
+                                        parameter.type(),
+                                        null)
+                                        .stream())
                         .filter(referenced -> referenced.oid() != object.oid())
                         .forEach(referenced -> dependencies.add(
                                 new Dependency(SystemOids.PG_PROC, object.oid(), referenced.oid(), 0, 'n')));
             } else if (object instanceof Table table) {
                 addMemberDependencies(catalog, table, dependencies);
                 for (CheckConstraint check : table.checks()) {
-                    for (SchemaObject referenced : findReferences(catalog, check.condition())) {
+                    for (SchemaObject referenced : findReferences(catalog, check.condition(), Types.BOOL, table)) {
                         dependencies.add(
                                 new Dependency(SystemOids.PG_CONSTRAINT, check.oid(), referenced.oid(), 0, 'n'));
                     }
@@ -120,7 +129,11 @@ final class DependencyCatalogs {
             }
         }
         for (DefaultEntry entry : listDefaults(catalog)) {
-            for (SchemaObject referenced : findReferences(catalog, entry.expression())) {
+            for (SchemaObject referenced : findReferences(
+                    catalog,
+                    entry.expression(),
+                    entry.owner().column().type(),
+                    entry.owner().relation())) {
                 dependencies.add(new Dependency(SystemOids.PG_ATTRDEF, entry.oid(), referenced.oid(), 0, 'n'));
             }
         }
@@ -166,15 +179,18 @@ final class DependencyCatalogs {
         }
     }
 
-    private static List<SchemaObject> findReferences(Catalog catalog, SourceExpression expression) {
+    private static List<SchemaObject> findReferences(
+            Catalog catalog, SourceExpression expression, SqlType resultType, @Nullable Relation table) {
         List<SchemaObject> references = new ArrayList<>(NameRewriter.findReferences(catalog, expression));
         SyntaxTrees.findAll(expression, TypeName.class).stream()
                 .map(type -> catalog.findRowType(type, List.of()))
                 .filter(Objects::nonNull)
                 .forEach(references::add);
-        LiteralReferences.findObjects(expression, catalog, List.of()).stream()
-                .filter(object -> !references.contains(object))
-                .forEach(references::add);
+        if (LiteralReferences.mayHaveObjectLiteral(expression, resultType, table, catalog)) {
+            LiteralReferences.findObjects(expression, catalog, List.of()).stream()
+                    .filter(object -> !references.contains(object))
+                    .forEach(references::add);
+        }
         return references;
     }
 

@@ -81,4 +81,15 @@ class StoredNamesTest {
                 .hasMessageContaining("would denote another object");
         assertThat(database.query("SELECT get_rate()")).containsExactly("7");
     }
+
+    @Test
+    void textLiteralThatSpellsANameIsNoDependency() {
+        database.executeScript("""
+                CREATE SEQUENCE numbers;
+                CREATE TABLE events (source text CHECK (source <> 'public.numbers'), n bigint DEFAULT setval('numbers', 1),
+                    is_number bool GENERATED ALWAYS AS (lower(source) = 'public.numbers') STORED);
+                CREATE FUNCTION get_source(name text DEFAULT 'public.numbers') RETURNS text RETURN name""");
+        assertThat(database.query("SELECT classid::regclass FROM pg_depend WHERE refobjid = 'numbers'::regclass"))
+                .containsExactly("pg_attrdef");
+    }
 }
