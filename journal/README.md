@@ -105,12 +105,15 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ### Open
 
+- [(alias).column ignores column aliases](bug-aliased-field-is-not-found.md)
 - [A BEGIN ATOMIC body of an earlier release follows its caller's search path](bug-earlier-body-is-captured.md)
 - [A bridge that has just restarted stalls the sites behind it](bug-k37-restarted-bridge.md)
+- [A cursor returns changed rows of a locking subquery in a join](bug-joined-locking-subquery-returns-changed-rows.md)
 - [A cut-off site serves unmarked reads during its lease](bug-lease-outlives-partition.md)
 - [A forced recovery beside a live majority splits the cluster](bug-forced-recovery-splits-cluster.md)
 - [A generated key column stops a subscriber](bug-generated-key-stops-subscriber.md)
 - [A range reservation in two statements repeats values](bug-two-statement-reservation-repeats-values.md)
+- [A replica stays on a link that is too slow for small rows](bug-replica-stays-at-slow-upstream.md)
 - [A restart beside an absent voter stops commits for 10 s](bug-restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](bug-k38-restarted-site-loses-lease.md)
 - [A rewrite of a referenced table stops a subscriber before the upgrade is finalized](bug-parent-rewrite-before-finalization-stops-subscriber.md)
@@ -128,7 +131,6 @@ One entry for each design decision: the problem, the options with their numbers,
 ### Fixed
 
 - [%ROWTYPE kept the old columns](bug-rows-rowtype-after-alter-table-in-block.md)
-- [(alias).column ignored column aliases](bug-aliased-field-is-not-found.md)
 - [A %ROWTYPE variable lost fields after DDL](bug-rowtype-variable-loses-fields.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](bug-body-assigns-wrong-column-after-rename.md)
 - [A CALL that wrote nothing committed the request id](bug-request-id-taken-by-read-only-call.md)
@@ -378,6 +380,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [DECLARE WITH HOLD depended on how the request was split](bug-late-sync-refuses-hold-cursor.md)
 - [DISTINCT over a deleting WITH query lost a row](bug-rows-distinct-over-deleting-with-query.md)
 - [DROP CASCADE left a body that prevented a later rename](bug-cascade-leaves-body-that-blocks-rename.md)
+- [DROP COLUMN ... CASCADE beside a type change dropped unrelated objects](bug-column-cascade-drops-unrelated-column.md)
 - [DROP TABLE of a large table stalls write-behind](bug-drop-table-stalls-write-behind.md)
 - [Damaged store metadata prevents every start](bug-damaged-store-metadata-blocks-start.md)
 - [Debezium delivered NULL as 'NULL' or false](bug-debezium-replaces-null-values.md)
@@ -475,6 +478,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [USING could not read a column that its statement drops](bug-error-alter-table-subcommand-order.md)
 - [Undoing ALTER SEQUENCE ... CACHE took values back](bug-sequence-repeats-after-undone-alter.md)
 - [Undone escrow writes made a commit exceed the payload limit](bug-escrow-capture-exceeds-payload-limit.md)
+- [Unrelated DDL aborted a catalog reader after a locking portal](bug-locking-portal-prevents-reexecution.md)
 - [Unrelated DDL aborted the commit of Flyway's history row](bug-schema-change-overtakes-history-row.md)
 - [Widening a column left an expression index stale](bug-rows-expression-index-after-widening.md)
 - [Widening a numeric primary key made every key NULL](bug-rows-numeric-primary-key-widened.md)

@@ -40,6 +40,16 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT * FROM seats")).containsExactly("7");
     }
 
+    /** The texts that earlier releases have stored select such a field by the table's own name for it. */
+    @Test
+    void viewSelectsAFieldByItsColumnAlias() {
+        database.executeScript("""
+                CREATE TABLE routes (origin text, destination text); INSERT INTO routes VALUES ('Bern', 'Chur');
+                CREATE VIEW returns AS SELECT (r).origin FROM routes r (destination, origin)""");
+        List<String> origins = database.query("SELECT * FROM returns");
+        ExpectedFailure.assertStillFails("Bern", () -> assertThat(origins).containsExactly("Chur"));
+    }
+
     /** Creates a trip, and an index on LOCAL_TIME whose entry has the offset UTC+3. */
     private void createOutdatedIndex() {
         database.executeScript("""
