@@ -8,10 +8,10 @@ Symptom: With `NEW.available := NEW.capacity - NEW.sold`, concurrent checkouts g
 
 Cause: [An earlier fix](bug-trigger-loses-escrow-sales.md) certified every value that a BEFORE trigger assigns.
 
-Fix: It is replayed if the statement changes only other escrow columns, whose differences are applied first.
+Fix: It is replayed if the transaction's first write changes only other escrow columns, whose differences are applied first.
 
-Failed attempts: none.
+Failed attempts: a wider rule [lost sales](bug-trigger-with-second-counter-loses-sales.md).
 
-Cost: none.
+Cost: After an earlier write, such a checkout still gets 40001 beside another sale, unlike in 0.2.0.
 
 Test: `EscrowReturnedRowsTest.triggerDerivesOneCounterFromAnother`.

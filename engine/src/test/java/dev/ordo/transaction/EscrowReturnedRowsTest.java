@@ -179,4 +179,20 @@ class EscrowReturnedRowsTest {
         client.commit();
         assertThat(client.run("SELECT available FROM events WHERE id = 2")).containsExactly("95");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revenue = 1", "revenue = 1, sold = 11"})
+    void secondCounterDoesNotExemptACopiedValue(String assignments) {
+        client.run("CREATE TABLE checkouts (sold int)");
+        client.run("ALTER TABLE events ADD revenue int DEFAULT 0");
+        client.run("ALTER TABLE events ALTER revenue SET (escrow = unchecked)");
+        client.run(
+                "CREATE FUNCTION copy_count() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.sold := coalesce((TABLE checkouts), NEW.sold); RETURN NEW; END'");
+        client.run("CREATE TRIGGER copy_count BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION copy_count()");
+        client.execute("SELECT * FROM events WHERE id = 2");
+        client.execute("INSERT INTO checkouts VALUES (11)");
+        client.execute("UPDATE events SET " + assignments + " WHERE id = 2");
+        otherClient.run("UPDATE events SET sold = sold + 5 WHERE id = 2");
+        assertThat(catchError(client::commit).code()).isEqualTo("40001");
+    }
 }

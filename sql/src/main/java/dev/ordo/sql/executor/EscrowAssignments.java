@@ -67,24 +67,29 @@ final class EscrowAssignments {
             if (isRead(table.columns().get(columnIndex))
                     && !execution.usesOldBehavior("a BEFORE trigger after a read of an escrow column")
                     && !areEqual(toDecimal(assignedRow[columnIndex]), toDecimal(newRow[columnIndex]))
-                    && !changesOnlyOtherCounters(assignedRow, columnIndex)) {
+                    && (hasEarlierWrites(execution) || !changesOnlyOtherCounters(assignedRow, columnIndex))) {
                 execution.denyReplay("a BEFORE trigger that assigns an escrow column");
             }
         }
     }
 
-    /** Returns whether assignedRow changes only read escrow columns, and one besides derivedIndex. A trigger then has no outdated input. */
+    /** Returns whether assignedRow changes only read escrow columns other than that at derivedIndex, and at least one. */
     private boolean changesOnlyOtherCounters(@Nullable Object[] assignedRow, int derivedIndex) {
         boolean changesOtherCounter = false;
         for (int columnIndex = 0; columnIndex < oldRow.length; columnIndex++) {
             if (!Objects.deepEquals(oldRow[columnIndex], assignedRow[columnIndex])) {
-                if (!isRead(table.columns().get(columnIndex))) {
+                if (columnIndex == derivedIndex || !isRead(table.columns().get(columnIndex))) {
                     return false;
                 }
-                changesOtherCounter |= columnIndex != derivedIndex;
+                changesOtherCounter = true;
             }
         }
         return changesOtherCounter;
+    }
+
+    /** A trigger could read an outdated value that the client has stored in any row. */
+    private static boolean hasEarlierWrites(Execution execution) {
+        return execution.getTransaction().createSavepoint() > 0;
     }
 
     private @Nullable Object computeValue(int columnIndex, Scalar expression, Frame frame) {
