@@ -124,6 +124,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Confirmed transactions are sent again after a failure](bug-change-stream-repeats-confirmed.md)
 - [Debezium's incremental snapshot fails on a hot row](bug-debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](bug-large-message-on-slow-links-ends-leases.md)
+- [Shifted unique values with a USING conversion stop a subscriber](bug-converted-unique-values-stop-subscriber.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](bug-deep-link-cap-outlasts-the-deadline.md)
 - [The routes of a long chain form slowly](bug-long-chain-forms-slowly.md)
 - [The same error at a majority outvotes the correct site](bug-same-error-at-majority-outvotes-correct-site.md)
@@ -235,6 +236,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A range reservation got no answer for 14 s](bug-range-reservation-has-no-answer.md)
 - [A range reservation in one statement included values of other sites](bug-range-reservation-falls-back-to-setval.md)
 - [A range reservation repeated sequence values](bug-range-reservation-repeats-values.md)
+- [A re-execution changes a row that a locking portal has returned](bug-reexecuted-portal-is-not-serializable.md)
 - [A read of an escrow column through a MATERIALIZED query conflicted](bug-materialized-query-hides-escrow-read.md)
 - [A read-only savepoint left a transaction without a read set](bug-read-only-savepoint-loses-commit.md)
 - [A readmitted site blocks a bare majority](bug-readmitted-site-blocks-majority.md)
@@ -311,8 +313,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A successful dump did not restore](bug-dump-is-not-restorable.md)
 - [A sudden cap of all links ends leases](bug-k35-sudden-link-cap.md)
 - [A table's expressions ignored the search path](bug-rows-definition-ignores-search-path.md)
+- [A text literal made a restore lose a generated column or a view](bug-text-literal-breaks-restore.md)
 - [A torn sector loses a commit](bug-damaged-sector-loses-commit.md)
 - [A transaction left its imported snapshot](bug-imported-snapshot-moves.md)
+- [A trigger erased sales beside a second counter](bug-trigger-with-second-counter-loses-sales.md)
 - [A trigger made a checkout erase other sales](bug-trigger-loses-escrow-sales.md)
 - [A trigger that derives an escrow column aborted checkouts](bug-derived-escrow-column-aborts-checkout.md)
 - [A type change in steps made a RETURN body read other columns](bug-type-change-makes-body-read-other-column.md)

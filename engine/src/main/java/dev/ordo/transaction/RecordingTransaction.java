@@ -102,6 +102,10 @@ final class RecordingTransaction extends BufferedTransaction {
     private Snapshot snapshot;
     private long snapshotSeqno;
     private boolean isSnapshotPinned;
+
+    /** The last step that may write, and that only a {@link Reexecution} can repeat; or -1. */
+    int lastDeniedUpdateIndex = -1;
+
     private @Nullable Catalog retainedCatalog;
 
     /** Null, or the state at a lock's grant, to which the snapshot could not move. Later reads must agree with it. */

@@ -44,6 +44,9 @@ final class Reexecution {
         if (transaction.isReplayable()) {
             deniedStatements = deniedStatements != null ? deniedStatements : new IdentityHashMap<>();
             deniedStatements.put(transaction.getSteps().getLast(), statement);
+            if (!statement.statement().isReadOnly()) {
+                transaction.lastDeniedUpdateIndex = transaction.getStepCount() - 1;
+            }
         }
     }
 

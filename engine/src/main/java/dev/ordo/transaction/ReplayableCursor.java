@@ -48,12 +48,14 @@ public final class ReplayableCursor {
         }
     }
 
-    /** In replay such a statement may change other rows, which the cursor would then have skipped. */
+    /** In replay or re-execution such a statement may change other rows, which the cursor would then have skipped. */
     private boolean followsReplayableUpdate() {
-        return transaction.getSteps().stream()
-                .skip(firstStepIndex)
-                .map(RecordingTransaction.StepEnd::statement)
-                .anyMatch(captured -> captured != null && !captured.statement().isReadOnly());
+        return transaction.lastDeniedUpdateIndex >= firstStepIndex
+                || transaction.getSteps().stream()
+                        .skip(firstStepIndex)
+                        .map(RecordingTransaction.StepEnd::statement)
+                        .anyMatch(captured ->
+                                captured != null && !captured.statement().isReadOnly());
     }
 
     private void restoreReads() {

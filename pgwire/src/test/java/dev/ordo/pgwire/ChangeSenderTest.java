@@ -257,6 +257,21 @@ class ChangeSenderTest extends ServerFixture {
     }
 
     @Test
+    void shiftedValuesAreOrderedAcrossAConversion() throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "ALTER TABLE seats ADD code int UNIQUE",
+                "INSERT INTO seats VALUES (2, 0, 2); UPDATE seats SET code = 1 WHERE id = 1",
+                """
+                UPDATE seats SET code = 3 WHERE id = 2; UPDATE seats SET code = 2 WHERE id = 1;
+                ALTER TABLE seats ALTER code TYPE int USING code * 100""");
+        readTransaction();
+        List<String> messages = readTransaction();
+        ExpectedFailure.assertStillFails(
+                "U 1", () -> assertThat(messages.getFirst()).startsWith("U 2"));
+    }
+
+    @Test
     void truncatedRewriteHasNoTemporaryRow() throws IOException {
         runTransactions(
                 "ALTER TABLE seats ADD UNIQUE (sold); CREATE PUBLICATION audit FOR TABLE seats WITH (publish = 'update')",

@@ -72,4 +72,18 @@ class SuspendedPortalReplayTest extends ServerFixture {
         otherClient.queryRows("CREATE TABLE unrelated (id int)");
         assertThat(client.query("COMMIT")).startsWith("C:COMMIT");
     }
+
+    @Test
+    void reexecutionCannotChangeARowThatWasFetchedLater() throws IOException {
+        client.queryRows("""
+                CREATE PROCEDURE delete_booked() LANGUAGE plpgsql
+                AS $$ BEGIN EXECUTE 'DELETE FROM seats WHERE id IN (SELECT id FROM bookings)'; END $$""");
+        openPortal("SELECT id FROM seats ORDER BY id LIMIT 10 FOR UPDATE");
+        client.queryRows("CALL delete_booked()");
+        assertThat(client.execute("p", 0).sync()).contains("D:2");
+        client.queryRows("INSERT INTO bookings VALUES (100)");
+        otherClient.queryRows("INSERT INTO bookings VALUES (2)");
+        otherClient.queryRows("CREATE TABLE unrelated (id int)");
+        assertThat(client.query("COMMIT")).startsWith("E:40001");
+    }
 }

@@ -1,0 +1,13 @@
+# Shifted unique values with a USING conversion stop a subscriber
+
+Status: open
+
+Found by the independent test of the fixes at 1cd4e56. Behind 13a8d40 the subscriber stops too, at the truncation.
+
+Symptom: one transaction shifts the unique values of a referenced table, and runs `ALTER rank TYPE int USING rank * 100`. A subscriber that has run the same ALTER gets 23505.
+
+Cause: `SubscriberConstraints` orders the net changes by the old values after a plain cast, not after the USING expression.
+
+Fix: none yet. The transaction would have to keep that expression. Failed attempts: none.
+
+Test: `ChangeSenderTest.shiftedValuesAreOrderedAcrossAConversion`, which is expected to fail.
