@@ -2,7 +2,6 @@ package dev.ordo.recovery;
 
 import dev.ordo.broadcast.Entry;
 import dev.ordo.log.LogReader;
-import dev.ordo.server.config.DataDirectory;
 import dev.ordo.statemachine.DecodedEntry;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.StateMachine;
@@ -13,29 +12,29 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
-/** Applies a stopped site's log to a copy of its store, which after a crash lacks the entries since its last flush. */
+/** Applies a stopped site's log to its store or a copy of it, which after a crash lacks the entries since its last flush. */
 final class LogReplay {
     private static final long CACHE_BYTES = 256 << 20;
 
-    private final DataDirectory directory;
+    private final Path logDirectory;
     private final SkippedEntries skippedEntries;
 
     /** The last entry that is known to be stable, or that has a commit which some site may have acknowledged. */
     private long lastSeqno;
 
-    private LogReplay(DataDirectory directory) {
-        this.directory = directory;
-        this.skippedEntries = new SkippedEntries(directory.getPath());
+    private LogReplay(Path dataDirectory, Path logDirectory) {
+        this.logDirectory = logDirectory;
+        this.skippedEntries = new SkippedEntries(dataDirectory);
     }
 
-    /** Applies the log of directory to the store in storeDirectory. Throws if it is damaged or does not continue that store. */
-    static void applyLog(DataDirectory directory, Path storeDirectory) throws IOException {
+    /** Applies the log in logDirectory to the store in storeDirectory. Throws if it is damaged or does not continue that store. */
+    static void applyLog(Path dataDirectory, Path logDirectory, Path storeDirectory) throws IOException {
         try (RocksStore store = RocksStore.openOffline(storeDirectory, StoreOptions.createDefault(CACHE_BYTES))) {
             try {
-                new LogReplay(directory).applyEntries(store);
+                new LogReplay(dataDirectory, logDirectory).applyEntries(store);
             } catch (IOException | RuntimeException | AssertionError e) {
                 throw new IOException(
-                        "cannot apply the site's log after seqno=%d: %s. Back up another site, or use --stale for the stored rows alone"
+                        "cannot apply the site's log after seqno=%d: %s"
                                 .formatted(store.getPublishedSeqno(), e.getMessage()),
                         e);
             }
@@ -60,7 +59,7 @@ final class LogReplay {
     }
 
     private void readEntries(long firstSeqno, Consumer<Entry> consumer) throws IOException {
-        LogReader.readRecords(directory.getLogDirectory(), firstSeqno, record -> {
+        LogReader.readRecords(logDirectory, firstSeqno, record -> {
             Entry entry = Entry.decode(record);
             consumer.accept(skippedEntries.containsEntry(entry) ? SkippedEntries.removeMessages(entry) : entry);
         });

@@ -50,10 +50,19 @@ public final class OfflineSite {
                 if (isStale || configuration.getLocalSite().isReplica()) {
                     RocksStore.open(copy, StoreFiles.OFFLINE_OPTIONS).close();
                 } else {
-                    LogReplay.applyLog(directory, copy);
+                    applyLog(directory, copy);
                 }
                 StateFile.syncPath(copy);
             });
+        }
+    }
+
+    private static void applyLog(DataDirectory directory, Path storeDirectory) throws IOException {
+        try {
+            LogReplay.applyLog(directory.getPath(), directory.getLogDirectory(), storeDirectory);
+        } catch (IOException e) {
+            throw new IOException(
+                    e.getMessage() + ". Back up another site, or use --stale for the stored rows alone", e);
         }
     }
 

@@ -14,12 +14,14 @@ import dev.ordo.sql.type.Types;
 import dev.ordo.statemachine.ReplicaTable;
 import dev.ordo.storage.RocksStore;
 import dev.ordo.storage.Snapshot;
+import dev.ordo.storage.StorageException;
 import dev.ordo.storage.StoreFiles;
 import dev.ordo.storage.StoreReader;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.SiteFunction;
 import dev.ordo.transport.BulkTransport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,9 +166,10 @@ public final class Recovery implements AutoCloseable {
         }
     }
 
-    /** Starts copying a checkpoint, or switches a running copy to a newer one. Returns at once. */
+    /** Starts copying a checkpoint, or switches a running copy to a newer one. Does not wait for the copy. */
     public void requireStateTransfer(String reason, boolean hasLostEntries) {
         if (hasLostEntries) {
+            new QuarantinedLog(directories).saveEntries(store::getFlushedSeqno);
             repair.quarantineStore("acknowledged commits may be lost: " + reason);
         }
         joiner.requireTransfer(reason);
@@ -239,7 +242,7 @@ public final class Recovery implements AutoCloseable {
         return new SiteFunction(new SiteObjects.Function(name, argumentTypes, Types.TEXT, true), (arguments, _) -> {
             try {
                 return function.call(arguments);
-            } catch (IOException e) {
+            } catch (IOException | UncheckedIOException | StorageException e) {
                 throw new SqlException(SqlState.IO_ERROR, "%s failed: %s".formatted(name, e.getMessage()));
             } catch (InterruptedException | CancellationException _) {
                 throw new SqlException(SqlState.ADMIN_SHUTDOWN, name + " was cancelled because the site is stopping");

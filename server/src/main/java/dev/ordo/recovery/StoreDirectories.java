@@ -27,6 +27,10 @@ public record StoreDirectories(Path dataDirectory) {
         return dataDirectory.resolve(DataDirectory.STORE_DIRECTORY_NAME);
     }
 
+    Path getLog() {
+        return dataDirectory.resolve(DataDirectory.LOG_DIRECTORY_NAME);
+    }
+
     /** Holds the checkpoints that this site serves to others. */
     Path getCheckpoints() {
         return dataDirectory.resolve("checkpoints");
@@ -76,6 +80,7 @@ public record StoreDirectories(Path dataDirectory) {
         }
         if (Files.exists(getReceived())) {
             if (isQuarantined() && Files.exists(getStore())) {
+                new QuarantinedLog(this).applyEntries();
                 Path backupDirectory = getDiscarded().resolve(formatCurrentTime());
                 Backup.moveStoreInto(backupDirectory, getStore());
                 LOG.warn("The replaced rows are kept in directory={}; restore or delete them", backupDirectory);
@@ -85,6 +90,7 @@ public record StoreDirectories(Path dataDirectory) {
             moveDurably(getReceived(), getStore());
         }
         if (!isQuarantined()) {
+            new QuarantinedLog(this).discardEntries();
             return getStore();
         }
         LOG.warn(
@@ -99,11 +105,13 @@ public record StoreDirectories(Path dataDirectory) {
         StateFile.syncPath(dataDirectory);
     }
 
-    /** Moves the log of another history to {@link #getDiscarded}. The disk is suspect afterwards. */
-    public void discardLog(Path logDirectory) throws IOException {
+    /** Moves the log of another history to {@link #getDiscarded}, and returns its new path. Without its own log, the disk is suspect. */
+    public Path discardLog(Path logDirectory) throws IOException {
         PrivateFiles.createDirectories(getDiscarded());
-        moveDurably(logDirectory, getDiscarded().resolve(formatCurrentTime() + "-log"));
+        Path target = getDiscarded().resolve(formatCurrentTime() + "-log");
+        moveDurably(logDirectory, target);
         StateFile.syncPath(dataDirectory);
+        return target;
     }
 
     /** Discards the log if a state transfer has reset it to a checkpoint that the store does not reach. */

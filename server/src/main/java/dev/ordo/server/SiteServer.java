@@ -9,6 +9,7 @@ import dev.ordo.broadcast.RollbackException;
 import dev.ordo.broadcast.Vote;
 import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.StateFile;
+import dev.ordo.recovery.QuarantinedLog;
 import dev.ordo.recovery.StoreDirectories;
 import dev.ordo.recovery.UnreadableStore;
 import dev.ordo.server.config.DataDirectory;
@@ -233,6 +234,7 @@ public final class SiteServer implements AutoCloseable {
             if (cause instanceof ForkException) {
                 // In this order, so that a site that crashes in between recognizes the fork again.
                 StoreDirectories directories = new StoreDirectories(directory.getPath());
+                new QuarantinedLog(directories).saveEntries();
                 StateFile.write(directory.getVoteFile(), Vote.LOST.encode());
                 directories.discardLog(directory.getLogDirectory());
                 directories.quarantineStore(

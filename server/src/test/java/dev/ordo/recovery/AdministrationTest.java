@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.ByteSource;
+import dev.ordo.broadcast.Entry;
+import dev.ordo.log.SegmentedLog;
 import dev.ordo.recovery.VerificationReport.SiteResult;
 import dev.ordo.recovery.VerificationReport.Verdict;
 import dev.ordo.server.SiteServer;
@@ -17,6 +19,8 @@ import dev.ordo.server.config.SiteConfiguration;
 import dev.ordo.server.status.SiteState;
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.auth.ScramVerifier;
+import dev.ordo.statemachine.DecodedEntry;
+import dev.ordo.statemachine.Message;
 import dev.ordo.storage.BulkLoader;
 import dev.ordo.storage.Cursor;
 import dev.ordo.storage.ReadMode;
@@ -86,6 +90,77 @@ class AdministrationTest {
         Path discarded =
                 CheckpointFile.listDirectory(getDirectories(3).getDiscarded()).getFirst();
         assertThat(listSeats(restoreCluster(Backup.openVerified(discarded)))).isEqualTo("1");
+    }
+
+    @Test
+    void discardedStoreHasTheLastCommitOfACrashedSite() throws Exception {
+        startSites(3);
+        SiteConfiguration crashedSite = sites.getConfiguration(1);
+        execute(sites.getConfiguration(3), "SELECT ordo_verify()");
+        sites.stopSite(3);
+        executeWithRetries(crashedSite, "INSERT INTO seats VALUES (2) ON CONFLICT DO NOTHING");
+        Backup.Summary flushedState = new ObjectMapper()
+                .readValue(execute(crashedSite, "SELECT ordo_backup('flushed')"), Backup.Summary.class);
+        executeWithRetries(crashedSite, "INSERT INTO seats VALUES (3) ON CONFLICT DO NOTHING");
+        sites.stopSite(1);
+        sites.stopSite(2);
+        StoreDirectories directories = getDirectories(1);
+        StoreDirectories.deleteRecursively(directories.getStore());
+        Backup.openVerified(Path.of(flushedState.directory())).copyStore(directories.getStore(), false);
+        StoreDirectories.deleteRecursively(directories.dataDirectory().resolve("watermark"));
+        truncateAfterLastCommit(directories.getLog());
+
+        sites.startSite(3);
+        execute(sites.getConfiguration(3), "SET ordo.read_mode = stale", "SELECT ordo_recover_majority(true)");
+        sites.waitForState(3, SiteState.ACTIVE);
+        execute(
+                sites.getConfiguration(3),
+                "SELECT ordo_add_site(1, '%s')"
+                        .formatted(crashedSite.getLocalSite().format()));
+        sites.startSite(1);
+        sites.waitForState(1, SiteState.ACTIVE);
+
+        assertThat(listSeats(crashedSite)).isEqualTo("1");
+        Path discarded = CheckpointFile.listDirectory(directories.getDiscarded()).stream()
+                .filter(path -> Files.exists(path.resolve("backup.json")))
+                .findFirst()
+                .orElseThrow();
+        assertThat(listSeats(restoreCluster(Backup.openVerified(discarded)))).isEqualTo("1,2,3");
+    }
+
+    /** Removes the entries that prove the last commit to be stable. */
+    private static void truncateAfterLastCommit(Path logDirectory) throws IOException {
+        try (SegmentedLog log = SegmentedLog.open(logDirectory, 1 << 20)) {
+            List<Entry> commits = new ArrayList<>();
+            log.recoverRecords(0, record -> {
+                Entry entry = Entry.decode(record);
+                if (new DecodedEntry(entry).getMessages().stream().anyMatch(Message.Commit.class::isInstance)) {
+                    commits.add(entry);
+                }
+            });
+            log.append(commits.getLast().seqno(), commits.getLast().encode());
+            log.sync();
+        }
+    }
+
+    private static void executeWithRetries(SiteConfiguration site, String sql) {
+        await().atMost(TestSites.TIMEOUT).ignoreExceptions().untilAsserted(() -> execute(site, sql));
+    }
+
+    @Test
+    void backupReportsAFailedCheckpointAsAnIoError() throws Exception {
+        startSites(1);
+        for (Path file : CheckpointFile.listDirectory(getDirectories(1).getStore())) {
+            if (file.getFileName().toString().startsWith("OPTIONS-")) {
+                Files.delete(file);
+            }
+        }
+        assertThatThrownBy(() -> execute(sites.getConfiguration(1), "SELECT ordo_backup('failed')"))
+                .isInstanceOfSatisfying(
+                        SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("58030"))
+                .hasMessageContaining("checkpoint");
+        assertThat(sites.getConfiguration(1).getFile().resolveSibling("backups"))
+                .isEmptyDirectory();
     }
 
     @Test

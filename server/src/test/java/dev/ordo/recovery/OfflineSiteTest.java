@@ -74,10 +74,7 @@ class OfflineSiteTest {
     @Test
     void backupHasTheCommitsOfTheLogOrFails() throws IOException {
         OfflineSite.createBackup(configuration, directory.resolve("complete"));
-        Catalog catalog = StoreFiles.readStore(
-                directory.resolve("complete/store"),
-                state -> new CatalogStore(List.of()).load(new BufferedTransaction(state, ReadMode.BLOCKING)));
-        assertThat(catalog.findRole("bob")).isNotNull();
+        assertThat(readCatalog(directory.resolve("complete")).findRole("bob")).isNotNull();
 
         StoreDirectories.deleteRecursively(configuration.getDataDirectory().resolve("log"));
         assertThatThrownBy(() -> OfflineSite.createBackup(configuration, directory.resolve("stale")))
@@ -86,6 +83,49 @@ class OfflineSiteTest {
                         .getSummary()
                         .seqno())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void discardedStoreHasTheUnflushedCommitsAfterACrashDuringTheCopy() throws IOException {
+        StoreDirectories directories = interruptCopy();
+        new QuarantinedLog(directories).saveEntries();
+        Files.createDirectory(directories.getReceived());
+
+        directories.prepareStore();
+
+        assertThat(CheckpointFile.listDirectory(directories.getDiscarded()))
+                .singleElement()
+                .satisfies(backup -> {
+                    Backup.openVerified(backup);
+                    assertThat(readCatalog(backup).findRole("bob")).isNotNull();
+                });
+    }
+
+    @Test
+    void keepsTheSavedEntriesThatCannotBeApplied() throws IOException {
+        StoreDirectories directories = interruptCopy();
+        Files.delete(store.resolve("CURRENT"));
+        Files.createDirectory(directories.getReceived());
+
+        assertThat(directories.prepareStore()).isEqualTo(store);
+
+        assertThat(directories.getDiscarded()).isDirectoryRecursivelyContaining("glob:**-log/segment-*");
+    }
+
+    /** Leaves the site as after a crash during the state transfer that replaces its lost commits. */
+    private StoreDirectories interruptCopy() throws IOException {
+        StoreDirectories directories = new StoreDirectories(configuration.getDataDirectory());
+        new QuarantinedLog(directories).saveEntries();
+        directories.quarantineStore("test");
+        StoreDirectories.deleteRecursively(directories.getLog());
+        assertThat(directories.prepareStore()).isNotEqualTo(store);
+        return directories;
+    }
+
+    private static Catalog readCatalog(Path backupDirectory) {
+        return StoreFiles.readStore(
+                backupDirectory.resolve("store"),
+                state -> new CatalogStore(List.of()).load(new BufferedTransaction(state, ReadMode.BLOCKING)));
     }
 
     @Test

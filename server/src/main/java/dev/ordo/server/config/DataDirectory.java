@@ -24,6 +24,7 @@ import java.util.Set;
 public final class DataDirectory implements Closeable {
     public static final String STORE_DIRECTORY_NAME = "store";
     public static final String FOUNDING_STORE_DIRECTORY_NAME = "founding-store";
+    public static final String LOG_DIRECTORY_NAME = "log";
     private static final String LOCK_FILE_NAME = "lock";
 
     private final Path path;
@@ -155,7 +156,7 @@ public final class DataDirectory implements Closeable {
     }
 
     public Path getLogDirectory() {
-        return path.resolve("log");
+        return path.resolve(LOG_DIRECTORY_NAME);
     }
 
     @Override

@@ -1,0 +1,105 @@
+package dev.ordo.recovery;
+
+import dev.ordo.broadcast.Entry;
+import dev.ordo.log.LogReader;
+import dev.ordo.log.SegmentedLog;
+import dev.ordo.log.StateFile;
+import dev.ordo.storage.StorageException;
+import dev.ordo.storage.StoreFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log entries that continue a store with commits that the cluster has lost. A state transfer resets the log, and the
+ * store's files lack the entries that are unflushed, or that a crashed site does not know to be stable.
+ */
+public final class QuarantinedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(QuarantinedLog.class);
+    private static final int SEGMENT_BYTES = 32 << 20;
+
+    private final StoreDirectories directories;
+    private final Path directory;
+
+    public QuarantinedLog(StoreDirectories directories) {
+        this.directories = directories;
+        this.directory = directories.dataDirectory().resolve("quarantined-log");
+    }
+
+    /** Like {@link #saveEntries(LongSupplier)}, for a closed store. */
+    public void saveEntries() {
+        saveEntries(() -> StoreFiles.readSeqno(directories.getStore()));
+    }
+
+    /** Copies the log's entries after flushedSeqno. It must precede the store's quarantine, and only logs a failure. */
+    void saveEntries(LongSupplier flushedSeqno) {
+        if (directories.isQuarantined()) {
+            return;
+        }
+        try {
+            long seqno = flushedSeqno.getAsLong();
+            if (seqno > 0) {
+                copyEntries(seqno + 1);
+            }
+        } catch (IOException | UncheckedIOException | StorageException e) {
+            LOG.error(
+                    "Cannot save the log's last entries, so the backup in directory={} may lack their commits: {}",
+                    directories.getDiscarded(),
+                    e.toString());
+        }
+    }
+
+    private void copyEntries(long firstSeqno) throws IOException {
+        discardEntries();
+        try (SegmentedLog copy = SegmentedLog.open(directory, SEGMENT_BYTES)) {
+            copy.reset(firstSeqno, new byte[0]);
+            try {
+                LogReader.readRecords(directories.getLog(), firstSeqno, record -> appendRecord(copy, record));
+            } finally {
+                copy.sync();
+            }
+        }
+        StateFile.syncPath(directories.dataDirectory());
+    }
+
+    private static void appendRecord(SegmentedLog log, byte[] record) {
+        Entry entry = Entry.decode(record);
+        try {
+            log.append(entry.seqno(), entry.encode());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Applies the saved entries to the closed store. They are moved to {@link StoreDirectories#getDiscarded} first, and stay
+     * there if that fails, so an entry that ends the process cannot prevent the next start.
+     */
+    void applyEntries() throws IOException {
+        if (!Files.exists(directory)) {
+            return;
+        }
+        Path logDirectory = directories.discardLog(directory);
+        LOG.info("Applying the log in directory={} to the replaced rows", logDirectory);
+        try {
+            LogReplay.applyLog(directories.dataDirectory(), logDirectory, directories.getStore());
+        } catch (IOException | StorageException e) {
+            LOG.error("The replaced rows may lack the commits in directory={}: {}", logDirectory, e.getMessage());
+            return;
+        }
+        StoreDirectories.deleteRecursively(logDirectory);
+    }
+
+    /** Moves the saved entries, if there are any, to {@link StoreDirectories#getDiscarded}. */
+    void discardEntries() throws IOException {
+        if (Files.exists(directory)) {
+            LOG.warn(
+                    "The saved entries are not applied, and are kept in directory={}",
+                    directories.discardLog(directory));
+        }
+    }
+}
