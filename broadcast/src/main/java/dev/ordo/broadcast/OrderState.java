@@ -61,6 +61,13 @@ public final class OrderState {
                 && (payload.startsEpoch() ? payload.counter() > lastCounter : payload.counter() == lastCounter + 1);
     }
 
+    /** Returns whether {@link #apply} accepts entry. Two histories can share view numbers, but hardly their payload counters. */
+    public boolean isContinuedBy(Entry entry) {
+        return entry.seqno() == seqno + 1
+                && entry.getPreviousView() == view
+                && (!(entry.body() instanceof Payload payload) || accepts(payload));
+    }
+
     /** Advances to the entry, which must be the next one. */
     public void apply(Entry entry) {
         if (entry.seqno() != seqno + 1 || entry.getPreviousView() != view) {

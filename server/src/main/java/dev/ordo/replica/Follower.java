@@ -57,7 +57,7 @@ public final class Follower implements AutoCloseable {
     private final Map<Integer, Thread> threadsByCandidate = new HashMap<>();
     private final Deque<Entry> unappliedEntries = new ArrayDeque<>();
     private long unappliedBytes;
-    private long lastView;
+    private final OrderState lastState;
 
     /** When a site first lacked the next entry; null if an upstream has accepted the replica since. */
     private @Nullable Long missingSinceNanos;
@@ -83,7 +83,7 @@ public final class Follower implements AutoCloseable {
             ThreadFactory threadFactory) {
         this.replicaId = replicaId;
         this.lastSeqno = state.getSeqno();
-        this.lastView = state.getView();
+        this.lastState = state.copy();
         this.upstreams = upstreams;
         this.link = link;
         this.router = router;
@@ -181,14 +181,14 @@ public final class Follower implements AutoCloseable {
         }
         List<Entry> newEntries = new ArrayList<>();
         for (Entry entry : entries) {
-            if (entry.seqno() <= lastSeqno && entry.view() <= lastView) {
+            if (entry.seqno() <= lastSeqno && entry.view() <= lastState.getView()) {
                 continue;
             }
-            if (entry.seqno() <= lastSeqno || entry.getPreviousView() != lastView) {
+            if (!lastState.isContinuedBy(entry)) {
                 isClosed = true;
                 listener.handleForkedOrder(
-                        "at seqno=%d this replica has view=%d, but at seqno=%d the sites have view=%d after previousView=%d"
-                                .formatted(lastSeqno, lastView, entry.seqno(), entry.view(), entry.getPreviousView()));
+                        "the sites' entry with seqno=%d, view=%d and previousView=%d does not continue this replica's %s"
+                                .formatted(entry.seqno(), entry.view(), entry.getPreviousView(), lastState));
                 return 0;
             }
             recordEntry(entry);
@@ -204,7 +204,7 @@ public final class Follower implements AutoCloseable {
 
     private void recordEntry(Entry entry) {
         lastSeqno = entry.seqno();
-        lastView = entry.view();
+        lastState.apply(entry);
         unappliedEntries.add(entry);
         unappliedBytes += entry.estimateBytes();
         if (entry.body() instanceof Configuration members) {

@@ -349,6 +349,30 @@ class SiteFaultTest {
     }
 
     @Test
+    void replicaKeepsItsRowsIfTwoRecoveriesHaveTheSameView() throws Exception {
+        startSites(3);
+        sites.addSite(64);
+        sites.startAll();
+        sites.stopSite(2);
+        sites.stopSite(1);
+        await().atMost(TestSites.TIMEOUT).ignoreExceptions().untilAsserted(() -> recoverMajority(3));
+        executeWithRetries(64, "INSERT INTO seats VALUES (1)");
+        sites.stopSite(3);
+        sites.startSite(2);
+        recoverMajority(2);
+        long seqno = getStatus(64).appliedSeqno();
+        while (getStatus(2).appliedSeqno() <= seqno) {
+            executeWithRetries(2, "CREATE TABLE IF NOT EXISTS notes (body text); INSERT INTO notes VALUES ('')");
+        }
+
+        waitUntil(() -> Files.exists(getDataDirectory(64).resolve("discarded"))
+                || sites.getServer(64).getFailure().isDone());
+
+        sites.waitForState(64, SiteState.ACTIVE);
+        executeWithRetries(64, "SELECT 1 / (count(*) = 0)::int FROM seats");
+    }
+
+    @Test
     void replicaKeepsItsRowsIfTheForcedViewIsTrimmed() throws Exception {
         startSites(3);
         sites.addSite(64);
