@@ -9,10 +9,14 @@ Symptom: after a migration that swapped unique values, the columns that only the
 Cause: to avoid a duplicate, the stream deleted and inserted each row in or behind a cycle of updates.
 
 Fix: `UpdateOrder` sends one row of each cycle twice, first with a temporary value that `TemporaryRows` has checked against the table's old
-and new constraints. Only if it finds none, as under `CHECK (slot IN (0, 1))`, is that one row deleted and inserted. Without a free value
-no sequence of updates passes the subscriber's index. No unused value is derived for enums, intervals, `jsonb` or arrays.
+and new constraints. It tries the values that the transaction gave the row, NULL, and values near the final one: other labels of an enum, an array
+with another or a further last element, a `jsonb` document with one changed or added member. Only if all fail is that one row deleted and inserted.
 
-Cost: within such a transaction, a consumer can see a value that was never stored.
+No fix is possible if the constraints leave no free value, as for two rows under `NOT NULL` and `CHECK (slot IN (0, 1))`. Each update changes one
+row, the subscriber checks its index after each, and the first must give its row a value that the other holds. The search can also miss a free value,
+because a check is an arbitrary function: it tries a few hundred for each scalar, and changes only the top level of a document.
 
-Test: `ChangeSenderTest.rewriteThatSwapsUniqueValuesDeletesNoRow` and `swapBesideANewCheckDeletesARowOnlyIfNoValueIsFree`.
+Cost: within such a transaction, a consumer can see a value that was never stored. A subscriber's enum needs the unused labels too.
+
+Test: `ChangeSenderTest.rewriteThatSwapsUniqueValuesDeletesNoRow`, `swapDerivesATemporaryValue`, `swapAvoidsALabelThatItsTransactionAdds` and `swapBesideANewCheckDeletesARowOnlyIfNoValueIsFree`.
 `swapWithoutAFreeValueDeletesNoRow` is expected to fail.

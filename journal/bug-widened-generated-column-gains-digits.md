@@ -13,5 +13,6 @@ Fix: a rewrite keeps the values. `ALTER TYPE` sets `Column.hasConvertedValues`, 
 computed by every update, which `SET EXPRESSION ... NOT VALID` promises.
 
 Cost: a catalog property. A type change before the upgrade is finalized cannot set it. A rewrite no longer fills a column that is NOT VALID.
+A backup keeps the property. `pg_dump` restores the converted values under a NOT VALID expression, so each row's next update computes what PostgreSQL's restore computes at once.
 
 Test: `GeneratedColumnMigrationTest`.

@@ -8,11 +8,16 @@ import dev.ordo.sql.ast.SyntaxTrees;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
+import dev.ordo.sql.codec.ByteWriter;
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.engine.RowConstraints;
 import dev.ordo.sql.engine.SqlEngine;
+import dev.ordo.sql.type.Interval;
+import dev.ordo.sql.type.Jsonb;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.Values;
 import dev.ordo.statemachine.BufferedTransaction;
 import dev.ordo.storage.ReadMode;
 import java.math.BigDecimal;
@@ -165,10 +170,9 @@ final class SubscriberConstraints {
             @Nullable Object[] values = selectValues(version, key.keyColumnIds, row);
             for (int index = 0; index < values.length; index++) {
                 int id = key.keyColumnIds.get(index);
-                values[index] = castValue(
-                        values[index],
-                        version.getColumn(id).type(),
-                        table.getColumn(id).type());
+                SqlType type = table.getColumn(id).type();
+                values[index] = normalizeValue(
+                        type, castValue(values[index], version.getColumn(id).type(), type));
             }
             return hashValues(keyIndex, values);
         }
@@ -178,15 +182,38 @@ final class SubscriberConstraints {
         Object[] values = constraints.evaluateKey(
                 Objects.requireNonNull(usesNewIndex ? key.newIndex : key.oldIndex),
                 usesNewIndex == isNewVersion(version) ? row : convertRow(version, row, constraints.getTable()));
-        if (values != null && !usesNewIndex && key.oldIndex != null && key.newIndex != null) {
-            for (int index = 0; index < values.length; index++) {
-                values[index] = castValue(
-                        values[index],
-                        key.oldIndex.keys().get(index).type(),
-                        key.newIndex.keys().get(index).type());
-            }
+        if (values == null) {
+            return 0;
         }
-        return values == null ? 0 : hashValues(keyIndex, values);
+        Index finalIndex = key.newIndex == null ? Objects.requireNonNull(key.oldIndex) : key.newIndex;
+        for (int index = 0; index < values.length; index++) {
+            SqlType type = finalIndex.keys().get(index).type();
+            if (!usesNewIndex && key.oldIndex != null) {
+                values[index] =
+                        castValue(values[index], key.oldIndex.keys().get(index).type(), type);
+            }
+            values[index] = normalizeValue(type, values[index]);
+        }
+        return hashValues(keyIndex, values);
+    }
+
+    /** Gives values that an index takes for equal the same {@link #formatValue text}. After a failed cast, value is not of type. */
+    private static @Nullable Object normalizeValue(SqlType type, @Nullable Object value) {
+        return switch (value) {
+            case String text when type.kind() == TypeKind.PADDED_TEXT -> Values.stripPadding(text);
+            case Double number -> number + 0.0;
+            case Interval interval -> List.of(interval.spanDays(), interval.spanMicros());
+            case Jsonb _ -> {
+                ByteWriter key = new ByteWriter();
+                KeyCodec.encode(key, Types.JSONB, value);
+                yield key.toByteArray();
+            }
+            case List<?> elements ->
+                elements.stream()
+                        .<@Nullable Object>map(element -> normalizeValue(type.scalarType(), element))
+                        .toList();
+            case null, default -> value;
+        };
     }
 
     /** Converts an old value as a subscriber does when it alters the type. An enum may exist in only one of the catalogs. */

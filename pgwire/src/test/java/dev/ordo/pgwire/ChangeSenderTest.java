@@ -226,6 +226,63 @@ class ChangeSenderTest extends ServerFixture {
         assertThat(readTransaction()).containsExactly("U 2 1", "U 1 3", "U 3 0", "U 1 2");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            grade    | low          | high         | true
+            interval | 1 day        | 2 days       | true
+            jsonb    | 1            | 2            | true
+            jsonb    | []           | {}           | true
+            jsonb    | {"key": "a"} | {"key": "b"} | code::text LIKE '{"key": "_"}'
+            int2[]   | {32767}      | {32766}      | cardinality(code) = 1
+            grade[]  | {}           | {NULL}       | true
+            """)
+    void swapDerivesATemporaryValue(String type, String first, String second, String check) throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "CREATE TYPE grade AS ENUM ('low', 'high', 'unused')",
+                "ALTER TABLE seats ADD code %s NOT NULL DEFAULT '%s' UNIQUE CHECK (%s)".formatted(type, first, check),
+                "INSERT INTO seats VALUES (2, 0, '%s')".formatted(second),
+                "ALTER TABLE seats ALTER code TYPE %1$s USING (CASE id WHEN 1 THEN '%2$s' ELSE '%3$s' END)::%1$s"
+                        .formatted(type, second, first));
+        readTransaction();
+        List<String> messages = readTransaction();
+        assertThat(messages).map(message -> message.substring(0, 3)).containsExactly("U 1", "U 2", "U 1");
+        assertThat(messages.getFirst().substring(6)).isNotIn(first, second, "{32768}");
+    }
+
+    @Test
+    void swapAvoidsALabelThatItsTransactionAdds() throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "CREATE TYPE grade AS ENUM ('low', 'high', 'unused')",
+                "ALTER TABLE seats ADD code grade NOT NULL DEFAULT 'low' UNIQUE",
+                "INSERT INTO seats VALUES (2, 0, 'high')",
+                """
+                ALTER TYPE grade ADD VALUE 'added' BEFORE 'low';
+                ALTER TABLE seats ALTER code TYPE grade USING (CASE id WHEN 1 THEN 'high' ELSE 'low' END)::grade""");
+        readTransaction();
+        assertThat(readTransaction()).containsExactly("U 1 0 unused", "U 2 0 low", "U 1 0 high");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            interval | 1 day     | 2 days    | 48 hours    | 3 days
+            jsonb    | {"a": 1}  | {"a": 2}  | {"a": 2.0}  | {"a": 3}
+            float8   | 1         | 0         | -0          | 3
+            bpchar   | a         | b         | 'b '        | c
+            """)
+    void shiftIsOrderedByEqualValuesWithOtherTexts(String type, String first, String second, String equal, String third)
+            throws IOException {
+        createReferencingRow();
+        runTransactions(
+                "ALTER TABLE seats ADD code %s NOT NULL DEFAULT '%s' UNIQUE".formatted(type, first),
+                "INSERT INTO seats VALUES (2, 0, '%s')".formatted(second),
+                "ALTER TABLE seats ALTER code TYPE %1$s USING (CASE id WHEN 1 THEN '%2$s' ELSE '%3$s' END)::%1$s"
+                        .formatted(type, equal, third));
+        readTransaction();
+        assertThat(readTransaction()).map(message -> message.substring(0, 3)).containsExactly("U 2", "U 1");
+    }
+
     @Test
     void deletionsPrecedeTheTruncationOfARewrite() throws IOException {
         runTransactions(

@@ -19,6 +19,8 @@ import dev.ordo.sql.type.DateTimes;
 import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.Values;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -101,16 +103,23 @@ public final class RowConstraints {
     }
 
     private static boolean fitsColumn(Column column, @Nullable Object value) {
-        if (value == null) {
-            return !column.notNull();
+        return value == null ? !column.notNull() : fitsType(column.type(), value);
+    }
+
+    private static boolean fitsType(SqlType type, Object value) {
+        if (type.isArray()) {
+            return Values.asList(value).stream()
+                    .allMatch(element -> element == null || fitsType(type.elementType(), element));
+        }
+        if (type.kind() == TypeKind.ENUM) {
+            return type.labels().stream().anyMatch(label -> value.equals(label.sortKey()));
         }
         try {
-            Object fittedValue = switch (column.type().kind()) {
-                case INTEGER -> Numerics.checkInteger(column.type(), (Long) value);
+            Object fittedValue = switch (type.kind()) {
+                case INTEGER -> Numerics.checkInteger(type, (Long) value);
                 case DATE -> DateTimes.checkDate((Long) value);
-                case TIMESTAMP, TIMESTAMPTZ ->
-                    Modifiers.apply(column.type(), DateTimes.checkTimestamp((Long) value), false);
-                default -> Modifiers.apply(column.type(), value, false);
+                case TIMESTAMP, TIMESTAMPTZ -> Modifiers.apply(type, DateTimes.checkTimestamp((Long) value), false);
+                default -> Modifiers.apply(type, value, false);
             };
             return fittedValue.equals(value);
         } catch (SqlException _) {
