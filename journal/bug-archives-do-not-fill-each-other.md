@@ -11,4 +11,6 @@ Cause: the reader left a file at its first damaged entry and never returned, and
 Fix: it keeps a cursor for each site, searches for the next intact entry after damage, and reports an unreadable file only if no other has
 the entry.
 
+Cost: a restore keeps one file open for each site, and searches a damaged file for its next entry.
+
 Test: `ArchiveTest.archivesFillEachOthersDamageAtAnyByte`.

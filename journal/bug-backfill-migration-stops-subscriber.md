@@ -10,4 +10,6 @@ Cause: [the fix of the stream's order](bug-change-stream-order-stops-subscriber.
 
 Fix: an altered table is sent as net changes.
 
+Cost: a consumer does not see the intermediate rows of a table that the transaction alters.
+
 Test: `ChangeSenderTest.alteredTableIsSentWithoutItsIntermediateRows`.

@@ -10,4 +10,6 @@ Cause: `Backup.create` accepted a store at seqno 0.
 
 Fix: it refuses one.
 
+Cost: none known. The refused backup could not be restored.
+
 Test: `OfflineSiteTest.refusesABackupOfAStoreWithoutRows`.

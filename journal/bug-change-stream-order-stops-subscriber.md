@@ -14,5 +14,8 @@ Fix: the writes to the published tables that it does not alter keep their origin
 Rejected: keeping the order for altered tables too. A row written before a column's backfill then arrived with NULL in it, which stopped a
 subscriber that had the final constraints.
 
+Cost: such a commit carries each write to an unaltered published table, not only the last for each row. For an altered one with a unique index,
+the origin reads the old rows.
+
 Test: `ChangeSenderTest.transactionWithDdlKeepsTheOrderOfItsStatements`, `alteredTableIsSentWithoutItsIntermediateRows` and
 `netChangesOfAnAlteredTableAreSentInAnOrderWithoutDuplicates`.

@@ -11,4 +11,6 @@ Cause: the rewrite's truncation stood for the deletions, and Debezium skips trun
 Fix: the deletions are sent before the truncation. That takes an unchanged primary key as the replica identity; other tables need
 `skipped.operations=none`.
 
+Cost: the origin looks up each row that such a transaction has changed, and the commit carries a marker for each deleted one.
+
 Test: `ChangeSenderTest.deletionsPrecedeTheTruncationOfARewrite`.

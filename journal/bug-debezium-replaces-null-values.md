@@ -10,4 +10,6 @@ Cause: `pg_get_expr` showed the author's text, and Debezium parses only PostgreS
 
 Fix: `ConstantDefaults` prints `NULL::type`, `true` and `'n'::type`. As in PostgreSQL, a type without a modifier shows no NULL default.
 
+Cost: the catalogs show these defaults in another text than their author's and than 0.2.0 did.
+
 Test: `ColumnDefaultTest.constantDefaultsAreShownAsTypedLiterals`.

@@ -10,4 +10,7 @@ Cause: the JVM decodes the environment by the locale, and replaces each byte tha
 
 Fix: `EnvironmentPassword` then reads the bytes from `/proc/self/environ` as UTF-8, and fails if they are not that.
 
+Cost: a password that neither the locale nor UTF-8 can decode is refused. One that an earlier release has stored with replaced bytes must be
+reset.
+
 Test: `EnvironmentPasswordTest`.

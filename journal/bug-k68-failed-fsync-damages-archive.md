@@ -10,4 +10,6 @@ Cause: Linux marks such pages as clean, so a second fsync does not write them.
 
 Fix: the archiver writes that file again before it continues.
 
+Cost: at each start and after each error, the archiver writes and syncs its last file again.
+
 Test: `ArchiveTest.writesTheLastSegmentAgainBeforeItContinues`. It checks the second write; it cannot make the kernel lose pages.

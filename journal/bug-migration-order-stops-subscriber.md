@@ -14,4 +14,6 @@ Fix: it counts as one.
 
 [A dropped or replaced index](bug-replaced-index-stops-subscriber.md) needed a further fix.
 
+Cost: a consumer does not see the intermediate rows of a table that gets a NOT NULL column in the same transaction.
+
 Test: `ChangeSenderTest.newNotNullColumnIsSentWithoutItsIntermediateNull`.

@@ -15,4 +15,6 @@ matched by its definition, and a partial one by its values.
 
 [Swaps](bug-swap-resets-subscriber-columns.md) needed a further fix.
 
+Cost: such a commit carries each write to the table, not only the last for each row.
+
 Test: `ChangeSenderTest.swapKeepsItsIntermediateRowsIfNoConstraintIsAdded` and `netChangesSatisfyAPartialIndexThatIsBuiltAgain`.

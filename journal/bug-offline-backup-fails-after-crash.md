@@ -10,4 +10,6 @@ Cause: it copied and verified a table file that a flush or compaction had not fi
 
 Fix: it opens the copy first, which deletes the files that the store does not list.
 
+Cost: the backup opens its copy once more.
+
 Test: `OfflineSiteTest.backupOmitsAnUnfinishedTableFile`.

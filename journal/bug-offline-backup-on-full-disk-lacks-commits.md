@@ -11,4 +11,6 @@ Cause: `RocksStore.close` only logged a failed final flush, which suits a site: 
 Fix: backups, restores, imports and `ordo init` use `RocksStore.openOffline`, whose `close` throws unless the published state is stored. It
 does not wait for disk space either.
 
+Cost: on a full disk, these commands fail at once instead of waiting for space.
+
 Test: `OfflineStoreTest.closeReportsAFailedFlush`.

@@ -10,4 +10,6 @@ Cause: an attempt to fix [the subscriber with the same definition](bug-generated
 
 Fix: the stream sends it again.
 
+Cost: a subscriber that declares the column as generated [stops](bug-generated-key-stops-subscriber.md), as it does behind PostgreSQL.
+
 Test: `ChangeSenderTest.sendsAGeneratedColumnOfThePrimaryKey`.

@@ -11,4 +11,6 @@ statement.
 
 Fix: `SimpleQuery` repeats a query that is a whole transaction of DDL, unless it has read rows.
 
+Cost: under concurrent schema changes, such a query takes a commit's latency for each attempt, where it failed with 40001 at once.
+
 Test: `ParallelRestoreTest.concurrentGrantsAllCommit`.

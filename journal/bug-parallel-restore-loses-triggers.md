@@ -10,4 +10,6 @@ Cause: one job commits in each round, and a statement had 16 attempts.
 
 Fix: `SchemaChangeRetry` allows DDL that reads no rows 10,000 attempts, as long as other schema changes keep committing.
 
+Cost: beside a steady stream of other schema changes, DDL can keep retrying for minutes before it commits or fails.
+
 Test: `ParallelRestoreTest.concurrentGrantsAllCommit`.

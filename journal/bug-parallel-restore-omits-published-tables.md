@@ -10,4 +10,6 @@ Cause: `pg_depend` made the membership depend only on its table.
 
 Fix: it depends on the publication too.
 
+Cost: none known.
+
 Test: `ParallelRestoreTest.membersDependOnTheirTables`.

@@ -10,4 +10,6 @@ Cause: [the same ignored flush](bug-offline-backup-on-full-disk-lacks-commits.md
 
 Fix: the same.
 
+Cost: on a full disk, the restore fails at once instead of waiting for space.
+
 Test: `OfflineStoreTest.closeReportsAFailedFlush`.

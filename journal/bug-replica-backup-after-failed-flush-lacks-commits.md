@@ -10,4 +10,6 @@ Cause: the stop deleted the `unflushed` marker although [its final flush had fai
 
 Fix: the marker stays unless the published state is stored, so the backup is refused.
 
+Cost: the offline backup of such a replica needs `--stale`, until the replica has run and stopped cleanly again.
+
 Test: `ReplicaShutdownTest`.

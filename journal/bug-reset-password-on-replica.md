@@ -10,4 +10,6 @@ Cause: replicas never looked for a request, and all users shared one file.
 
 Fix: replicas poll too, and each user has a file. A request is renamed before it is applied, so a newer one is not deleted with it.
 
+Cost: a replica has one more thread, which lists its data directory twice a second.
+
 Test: `OfflineSiteTest.resetsThePasswordsOfSeveralUsers`, and `ReplicaTest`.

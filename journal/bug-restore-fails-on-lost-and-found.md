@@ -10,4 +10,6 @@ Cause: it lists every directory below the given one.
 
 Fix: it ignores an unreadable `lost+found`. Any other such directory is still an error, because it could hold a forced view.
 
+Cost: archive files inside an unreadable `lost+found` are ignored without a message.
+
 Test: `ArchiveTest.ignoresAnUnreadableLostAndFoundDirectory`.

@@ -10,4 +10,6 @@ Cause: such a table is rewritten in one transaction, and only 54000 made the sta
 
 Fix: 53200 does too.
 
+Cost: that primary key is a unique index, so the rows are not stored in its order. The failed rewrite's time is lost.
+
 Test: `RestoreOrderTest.primaryKeyIsAddedOnlineIfARewriteLacksMemory`.

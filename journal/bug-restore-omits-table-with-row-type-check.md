@@ -10,4 +10,6 @@ Cause: `pg_depend` had no rows for row types.
 
 Fix: `DependencyCatalogs` lists them.
 
+Cost: none known.
+
 Test: `RestoreOrderTest.checkDependsOnTheTableWhoseRowTypeItNames`.

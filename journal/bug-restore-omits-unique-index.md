@@ -12,4 +12,6 @@ Fix: such a body needs no USAGE for an enum, or for a routine without SECURITY D
 Other names still do, because any role can mark a
 body as a standard one.
 
+Cost: a role that writes its own standard body can name an enum, or such a routine, in a schema that it may not use. It still needs EXECUTE.
+
 Test: `RestoreOrderTest.indexOnAStandardBodyIsBuiltBeforeItsOwnerMayUseItsSchema`.

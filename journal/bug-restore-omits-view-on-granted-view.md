@@ -10,4 +10,6 @@ Cause: it expanded the inner view with its owner's privileges, which a dump gran
 
 Fix: as in PostgreSQL, those are checked only when the view is used.
 
+Cost: CREATE VIEW accepts a view on one whose owner cannot read its tables, and the error comes at its first use.
+
 Test: `RestoreOrderTest.viewOnAViewIsCreatedBeforeItsOwnerMayReadTheTable`.

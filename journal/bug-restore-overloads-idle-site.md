@@ -10,4 +10,7 @@ Cause: that one commit exceeded the bound on unwritten rows, so admission contro
 
 Fix: it uses `Store.getBacklogPressure`, which omits one large entry. The chunks of large transactions still wait for that entry.
 
+Cost: admission control ignores the largest unwritten generation above a quarter of the overlay, so it slows small commits later behind a slow
+disk.
+
 Test: `RocksStoreTest.oneLargeEntryIsNoBacklog`.

@@ -10,4 +10,6 @@ Cause: a restore skipped a constant number of positions, and none if the backup 
 
 Fix: every restore skips positions, by an amount that grows with the time of the restore, at 2^20 a millisecond.
 
+Cost: a restored cluster's positions depend on the clock of the machine that restores it, and are far above the backup's.
+
 Test: `OfflineSiteTest.restoredClustersRepeatNoStreamPosition`.

@@ -13,5 +13,8 @@ subscriber too, so `RewriteDifference` sends each update after those that free i
 
 [Swaps](bug-swap-resets-subscriber-columns.md) needed a further fix.
 
+Cost: if the rewrite changes unique values, the origin reads both versions of the table again, and reserves 200 bytes of heap for each of their
+rows.
+
 Test: `ChangeSenderTest.rewriteThatIsSentAsUpdatesTruncatesNoEmptyTable`, `rewriteThatShiftsAUniqueColumnIsSentInAnOrderWithoutDuplicates`
 and `rewriteThatSwapsUniqueValuesDeletesNoRow`.

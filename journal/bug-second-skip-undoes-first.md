@@ -13,4 +13,6 @@ those votes.
 
 Rejected: honoring the vote files, because a site can vote and still apply the entry later, if the others never agree.
 
+Cost: a file in the data directory for each skipped entry. Earlier releases ignore it.
+
 Test: `ApplyPipelineTest.keepsSkippingAnEntryAfterTheSettingNamesAnother`.

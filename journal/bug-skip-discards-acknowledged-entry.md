@@ -13,4 +13,6 @@ Fix: each start keeps the watermark's applied position in `AppliedEntryFile`, an
 
 The watermark alone [was not enough](bug-skip-after-power-loss-discards-commit.md).
 
+Cost: one more file, which each start syncs. An entry that a site has applied once cannot be skipped there, even if it now fails.
+
 Test: `ApplyPipelineTest.refusesToSkipAnEntryThatAnEarlierRunHasApplied`.

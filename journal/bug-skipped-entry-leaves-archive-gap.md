@@ -10,4 +10,6 @@ Cause: the log on disk hid every entry with a vote, so the archiver took it as n
 
 Fix: it returns an entry whose skip is recorded, without its messages.
 
+Cost: the archive does not hold the skipped entry's messages.
+
 Test: `ApplyPipelineTest.archiveReadsASkippedEntryFromTheLogWithoutItsMessages`.

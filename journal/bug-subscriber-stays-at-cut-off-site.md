@@ -10,4 +10,6 @@ Cause: the site accepted the login, so libpq never tried the next host.
 
 Fix: a cut-off site refuses a replication connection with 57P03.
 
+Cost: a cut-off site serves no replication connection, not even for stale reads.
+
 Test: `SlotFailoverTest.cutOffSiteRefusesAReplicationConnection`.

@@ -10,4 +10,6 @@ Cause: the order of the updates compared the old and the new representation of a
 
 Fix: `SubscriberConstraints` casts the old value to the new type first, and compares arrays by their elements.
 
+Cost: the origin casts each old unique value of a retyped column.
+
 Test: `ChangeSenderTest.shiftedValuesAreOrderedAcrossATypeChange`.

@@ -11,5 +11,7 @@ Cause: TRUNCATE skipped the child, which was empty only within the transaction.
 Fix: a statement that truncates any rows also truncates its empty published tables that have a foreign key. A table in a publication without
 `truncate` keeps its storage and its deletions, and from cluster version 4 a marker adds it to the truncation.
 
+Cost: such an empty table gets new storage too, so the commit is larger, and consumers see a truncation of an empty table.
+
 Test: `ChangeSenderTest.truncationNamesAReferencingTableThatItsTransactionHasEmptied` and
 `truncationNamesAnEmptiedTableThatIsAlsoPublishedWithoutTruncate`.
