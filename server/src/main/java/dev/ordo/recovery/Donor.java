@@ -2,6 +2,7 @@ package dev.ordo.recovery;
 
 import static dev.ordo.recovery.TransferChannel.CHUNK_BYTES;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.ordo.broadcast.OrderState;
 import dev.ordo.recovery.TransferMessage.KeepAlive;
@@ -49,6 +50,7 @@ final class Donor implements BulkTransport.Handler {
     private static final int MIN_BYTES_PER_SECOND = 1 << 20;
 
     final RecoveryConsent recoveryConsent = new RecoveryConsent();
+    final ReplicaLogRetention replicaLogRetention = new ReplicaLogRetention(Ticker.systemTicker());
 
     private final Source source;
     private final Path checkpointsDirectory;
@@ -102,7 +104,8 @@ final class Donor implements BulkTransport.Handler {
 
     private void serveCheckpoint(TransferChannel channel) throws IOException {
         String refusalReason = source.findRefusalReason(channel.getPeerId(), true);
-        Semaphore permits = ReplicaTable.isReplicaId(channel.getPeerId()) ? replicaPermits : joinerPermits;
+        boolean isReplica = ReplicaTable.isReplicaId(channel.getPeerId());
+        Semaphore permits = isReplica ? replicaPermits : joinerPermits;
         if (refusalReason != null || !permits.tryAcquire()) {
             channel.send(new Refusal(refusalReason != null ? refusalReason : "it is serving another site"));
             return;
@@ -113,6 +116,13 @@ final class Donor implements BulkTransport.Handler {
             Files.createDirectories(checkpointsDirectory);
             OrderState state = source.createCheckpoint(directory);
             Manifest manifest = new Manifest(checkpointId, state.encode(), CheckpointFile.describeDirectory(directory));
+            if (isReplica) {
+                replicaLogRetention.beginCopy(
+                        manifest.files().stream()
+                                .mapToLong(CheckpointFile::sizeBytes)
+                                .sum(),
+                        Files.getFileStore(directory).getUsableSpace());
+            }
             manifests.put(checkpointId, manifest);
             LOG.info("Serving the checkpoint at seqno={} to site {}", state.getSeqno(), channel.getPeerId());
             channel.send(manifest);
@@ -124,7 +134,9 @@ final class Donor implements BulkTransport.Handler {
         } catch (StorageException e) {
             channel.send(new Refusal(String.valueOf(e.getMessage())));
         } finally {
-            manifests.remove(checkpointId);
+            if (manifests.remove(checkpointId) != null && isReplica) {
+                replicaLogRetention.endCopy();
+            }
             permits.release();
             StoreDirectories.deleteRecursively(directory);
             LOG.info("Released the checkpoint for site {}", channel.getPeerId());

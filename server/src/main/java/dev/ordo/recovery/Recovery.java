@@ -107,6 +107,11 @@ public final class Recovery implements AutoCloseable {
         return donor;
     }
 
+    /** Returns how much log beyond {@code log.retention} a replica needs that copies, or has just copied, from this site. */
+    public long getExtraLogBytes() {
+        return donor.replicaLogRetention.getExtraBytes();
+    }
+
     private static List<SiteFunction> defineAdminFunctions(Supplier<Recovery> recovery) {
         return List.of(
                 defineFunction(

@@ -56,6 +56,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     private final VolatileWatermark volatileWatermark;
     private final DroppedEntries droppedEntries;
     private final long retentionBytes;
+    private final LongSupplier extraRetentionBytes;
     private final DiskSpaceMonitor diskSpace;
     private final LongSupplier removableSeqno;
     private final Supplier<Optional<String>> storeFailure;
@@ -79,6 +80,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
     /**
      * Creates the store, which writes nothing before {@link #start}.
      *
+     * @param extraRetentionBytes returns what is kept beyond retentionBytes, unless the disk is nearly full
      * @param removableSeqno returns the last seqno that a restart would not need
      * @param storeFailure returns why the store cannot write. The log then pauses too, so that the broadcast and the
      *     peers treat the disk as failed
@@ -91,6 +93,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
             VolatileWatermark volatileWatermark,
             DroppedEntries droppedEntries,
             long retentionBytes,
+            LongSupplier extraRetentionBytes,
             DiskSpaceMonitor diskSpace,
             LongSupplier removableSeqno,
             Supplier<Optional<String>> storeFailure,
@@ -103,6 +106,7 @@ final class DurableLogStore implements LogStore, AutoCloseable {
         this.volatileWatermark = volatileWatermark;
         this.droppedEntries = droppedEntries;
         this.retentionBytes = retentionBytes;
+        this.extraRetentionBytes = extraRetentionBytes;
         this.diskSpace = diskSpace;
         this.removableSeqno = removableSeqno;
         this.storeFailure = storeFailure;
@@ -279,7 +283,8 @@ final class DurableLogStore implements LogStore, AutoCloseable {
 
     private void trimLog() throws IOException {
         boolean holdsDamage = damagedSeqno.get() >= log.getFirstSeqno();
-        if (log.trimPrefix(removableSeqno.getAsLong(), holdsDamage || diskSpace.releasesLogSpace() ? 0 : retentionBytes)
+        long maxBytes = retentionBytes + (diskSpace.isLow() ? 0 : extraRetentionBytes.getAsLong());
+        if (log.trimPrefix(removableSeqno.getAsLong(), holdsDamage || diskSpace.releasesLogSpace() ? 0 : maxBytes)
                 || unreadableSeqno.get() >= Math.max(1, log.getFirstSeqno())) {
             long firstSeqno = Math.max(log.getFirstSeqno(), unreadableSeqno.get() + 1);
             broadcast.accept(core -> core.handleLogTrimmed(firstSeqno));

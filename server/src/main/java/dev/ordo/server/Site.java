@@ -153,6 +153,7 @@ final class Site implements Node, SiteMonitor.Source {
                 volatileWatermark,
                 new DroppedEntries(directory.getPath(), configuration.getClusterId(), log, logRecovery.recoveredLog()),
                 retentionBytes,
+                this::getExtraLogBytes,
                 diskSpace,
                 this::getRemovableSeqno,
                 () -> Optional.ofNullable(storeFailure).or(store::getWriteFailure),
@@ -366,6 +367,10 @@ final class Site implements Node, SiteMonitor.Source {
     private boolean isCatchingUp() {
         BroadcastStatus status = protocolThread.getStatus();
         return !engine.isReady() && status.hasMajority() && status.sequencerSiteId() != 0;
+    }
+
+    private long getExtraLogBytes() {
+        return recovery.getExtraLogBytes();
     }
 
     private long getRemovableSeqno() {
