@@ -17,8 +17,13 @@ final class OnlineSchemaChange {
     private final SchemaChangeDriver driver;
     private final SessionContext context;
     private final TransactionBlock block;
-    private final SchemaChangeRetry retry;
     private final long startNanos = System.nanoTime();
+
+    /** That of the current step. */
+    private SchemaChangeRetry retry;
+
+    /** The later steps queue only after a conflict, so that the builds of different tables run in parallel. */
+    private boolean isQueued = true;
 
     /** The result of the step that is committing. */
     private @Nullable QueryResult stepResult;
@@ -56,11 +61,16 @@ final class OnlineSchemaChange {
                 boolean hasLostAtCommit = stepResult != null && e.state() == SqlState.SERIALIZATION_FAILURE;
                 stepResult = null;
                 block.rollbackPart();
+                if (hasLostAtCommit) {
+                    retry.ticket.recordConflict();
+                }
                 if (hasLostAtCommit && retry.canRetry()) {
+                    isQueued = true;
                     continue;
                 }
                 if (driver.isBlockedByOtherChange(e)) {
                     checkLockTimeout(e);
+                    retry = new SchemaChangeRetry(context.engine);
                     return Suspension.createOverloadDelay();
                 }
                 driver.handleError(e);
@@ -88,7 +98,7 @@ final class OnlineSchemaChange {
     private @Nullable Suspension runStep(String step, ReadMode mode) {
         QueryResult result = stepResult;
         if (result == null) {
-            Suspension suspension = block.awaitSite();
+            Suspension suspension = isQueued ? block.awaitSchemaChangeTurn(retry.ticket) : block.awaitSite();
             if (suspension != null || mode == ReadMode.NON_BLOCKING) {
                 return suspension != null ? suspension : Suspension.WORKER;
             }
@@ -101,6 +111,8 @@ final class OnlineSchemaChange {
         Suspension suspension = block.commitPart(false, mode);
         if (suspension == null) {
             stepResult = null;
+            retry = new SchemaChangeRetry(context.engine);
+            isQueued = false;
             QueryResult replayed = result.getReplayedResult();
             driver.handleCommit((replayed != null ? replayed : result).getCommandTag());
         }

@@ -2,6 +2,7 @@ package dev.ordo.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.session.copy.CopyRowEncoder;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.sql.ResultColumn;
@@ -98,6 +99,9 @@ final class Portal {
 
     /** Whether the statement was, when it began, the only one of its transaction. */
     boolean isAloneInTransaction;
+
+    /** Null unless the statement is DDL, and the first of several that may make up its transaction. */
+    SchemaChangeQueue.@Nullable Ticket schemaChangeTicket;
 
     Portal(
             PreparedStatement statement,

@@ -141,7 +141,9 @@ final class PortalRunner {
         if (schemaChange != null) {
             return schemaChange.run(portal, mode);
         }
-        Suspension suspension = block.awaitSite();
+        Suspension suspension = portal.schemaChangeTicket == null
+                ? block.awaitSite()
+                : block.awaitSchemaChangeTurn(portal.schemaChangeTicket);
         if (suspension == null) {
             context.checkInterrupted();
             executeSql(sql, portal, maxRowCount, mode);

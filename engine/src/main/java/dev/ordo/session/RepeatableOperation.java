@@ -5,6 +5,7 @@ import dev.ordo.transaction.MemoryReservation;
 import dev.ordo.transaction.Transaction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An update without a result that ends a transaction. It may conflict with any change of the catalog. */
@@ -13,6 +14,7 @@ final class RepeatableOperation {
 
     private final Consumer<Transaction> work;
     private final IntPredicate allowsAttempt;
+    private final Supplier<@Nullable Suspension> turnWait;
     private int attemptCount;
     private @Nullable MemoryReservation reservation;
 
@@ -22,11 +24,14 @@ final class RepeatableOperation {
                     transaction.inheritTimestamp(transactionTimestamp);
                     transaction.runOperation(operation, true, ReadMode.BLOCKING);
                 },
-                attemptCount -> attemptCount < MAX_ATTEMPT_COUNT);
+                attemptCount -> attemptCount < MAX_ATTEMPT_COUNT,
+                () -> null);
     }
 
-    /** allowsAttempt gets the number of attempts so far. */
-    RepeatableOperation(Consumer<Transaction> work, IntPredicate allowsAttempt) {
+    /** allowsAttempt gets the number of attempts so far. turnWait implements {@link #awaitTurn}. */
+    RepeatableOperation(
+            Consumer<Transaction> work, IntPredicate allowsAttempt, Supplier<@Nullable Suspension> turnWait) {
+        this.turnWait = turnWait;
         this.work = work;
         this.allowsAttempt = allowsAttempt;
     }
@@ -45,6 +50,12 @@ final class RepeatableOperation {
 
     boolean canRetry() {
         return allowsAttempt.test(attemptCount);
+    }
+
+    /** Returns null if the attempt after a conflict may begin now. */
+    @Nullable
+    Suspension awaitTurn() {
+        return turnWait.get();
     }
 
     void runAttempt(Transaction transaction) {

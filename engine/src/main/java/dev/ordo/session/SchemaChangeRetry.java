@@ -1,25 +1,26 @@
 package dev.ordo.session;
 
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.catalog.CatalogVersion;
 import dev.ordo.transaction.Engine;
 import dev.ordo.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
 
-/** Limits the attempts of DDL that reads no rows. All schema changes conflict, so each job of a parallel restore can lose many rounds. */
+/** Limits the attempts of one transaction of DDL that reads no rows. All schema changes conflict, as the jobs of a parallel restore do. */
 final class SchemaChangeRetry {
-    private static final int MAX_ATTEMPT_COUNT = 10_000;
-
     /** While the catalog stays the same, the conflicts have another cause. */
     private static final int MAX_ATTEMPT_COUNT_PER_CATALOG = 16;
 
+    final SchemaChangeQueue.Ticket ticket;
+
     private final Engine engine;
     private @Nullable CatalogVersion catalogVersion;
-    private int attemptCount;
     private int attemptCountOnCatalog;
     private boolean isRepeatable;
 
     SchemaChangeRetry(Engine engine) {
         this.engine = engine;
+        this.ticket = engine.createSchemaChangeTicket();
     }
 
     /** Call it after the last statement of attempt. */
@@ -27,13 +28,11 @@ final class SchemaChangeRetry {
         CatalogVersion version = engine.getCatalog().getVersion();
         attemptCountOnCatalog = version.equals(catalogVersion) ? attemptCountOnCatalog + 1 : 1;
         catalogVersion = version;
-        isRepeatable = !attempt.hasReadRows()
-                && ++attemptCount < MAX_ATTEMPT_COUNT
-                && attemptCountOnCatalog < MAX_ATTEMPT_COUNT_PER_CATALOG;
+        isRepeatable = !attempt.hasFoundRows() && attemptCountOnCatalog < MAX_ATTEMPT_COUNT_PER_CATALOG;
     }
 
     /** Returns whether the last attempt may be repeated after a conflict at its commit. */
     boolean canRetry() {
-        return isRepeatable;
+        return isRepeatable && !ticket.hasTimedOut();
     }
 }

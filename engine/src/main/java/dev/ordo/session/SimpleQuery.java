@@ -3,6 +3,7 @@ package dev.ordo.session;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.storage.ReadMode;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The progress through the statements of one Query message. */
@@ -19,6 +20,9 @@ final class SimpleQuery {
 
     /** Whether the statements so far are DDL with constant results, and make up the whole transaction. */
     private boolean isDdlScript;
+
+    /** Null unless the first statement is such DDL. */
+    private @Nullable SchemaChangeRetry retry;
 
     SimpleQuery(
             String text,
@@ -56,7 +60,7 @@ final class SimpleQuery {
             statementIndex++;
             portal = null;
             if (isDdlScript && statementIndex == statements.size()) {
-                allowRetry(statements);
+                allowRetry(statements, Objects.requireNonNull(retry));
             }
             if (writer.isFull()) {
                 block.releaseOutput();
@@ -67,8 +71,7 @@ final class SimpleQuery {
     }
 
     /** Lets the commit run script again if it loses to another schema change. */
-    private void allowRetry(List<ScriptStatement> script) {
-        SchemaChangeRetry retry = new SchemaChangeRetry(context.engine);
+    private void allowRetry(List<ScriptStatement> script, SchemaChangeRetry retry) {
         retry.recordAttempt(block.getTransaction());
         block.setRepeatableOperation(new RepeatableOperation(
                 attempt -> {
@@ -86,7 +89,16 @@ final class SimpleQuery {
                     }
                     retry.recordAttempt(attempt);
                 },
-                _ -> retry.canRetry()));
+                _ -> retry.canRetry(),
+                () -> {
+                    retry.ticket.recordConflict();
+                    context.resumeStatement();
+                    try {
+                        return block.awaitSchemaChangeTurn(retry.ticket);
+                    } finally {
+                        context.endStatement();
+                    }
+                }));
     }
 
     private @Nullable Suspension runStatement(ScriptStatement parsed, boolean isLast, ReadMode mode) {
@@ -103,6 +115,10 @@ final class SimpleQuery {
                     && statement.command() == null
                     && sql != null
                     && OnlineSchemaChange.createDriver(sql) != null;
+            if (isDdlScript && statementIndex == 0) {
+                retry = new SchemaChangeRetry(context.engine);
+                portal.schemaChangeTicket = retry.ticket;
+            }
             portal.isLastOfRequest = isLast;
             portal.allowsNewColumns = statement.command() == null;
             if (portal.columns != null) {

@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
 import dev.ordo.session.settings.SettingValues;
@@ -85,6 +86,9 @@ final class TransactionBlock {
 
     /** The only work of the engine's transaction, if it can run again after a conflict at COMMIT. */
     private @Nullable RepeatableOperation repeatableOperation;
+
+    /** Null unless the engine's transaction began with DDL that the session can repeat. */
+    private SchemaChangeQueue.@Nullable Ticket schemaChangeTicket;
 
     /** Whether the engine's transaction is ending in the middle of the client's. */
     private boolean isEndingPart;
@@ -239,6 +243,18 @@ final class TransactionBlock {
         return awaitSite(getTransaction());
     }
 
+    /** Returns null if the schema change with ticket may begin an attempt now, and the site is ready. The transaction's end takes it out of the queue. */
+    @Nullable
+    Suspension awaitSchemaChangeTurn(SchemaChangeQueue.Ticket ticket) {
+        schemaChangeTicket = ticket;
+        CompletableFuture<Void> turn = ticket.awaitTurn();
+        if (turn.isDone()) {
+            return awaitSite(); // The client's attachment may have expired in the queue.
+        }
+        context.checkInterrupted();
+        return new Suspension.Completion(turn);
+    }
+
     /** Returns null if more rows of cursor, which has started, may be sent now. */
     @Nullable
     Suspension awaitFetch(Portal cursor) {
@@ -365,8 +381,8 @@ final class TransactionBlock {
             if (mode == ReadMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
-            repeatOperation(operation);
-            return commit(mode);
+            Suspension turn = repeatOperation(operation);
+            return turn != null ? turn : commit(mode);
         }
         if (allowsRetry && canRetry(outcome)) {
             if (mode == ReadMode.NON_BLOCKING) {
@@ -409,18 +425,24 @@ final class TransactionBlock {
         return null;
     }
 
-    private void repeatOperation(RepeatableOperation operation) {
-        Transaction aborted = Objects.requireNonNull(transaction);
-        Transaction attempt = connection.beginTransaction(aborted.getOptions());
-        attempt.continueRequest(aborted, 0);
-        transaction = attempt;
-        outcome = null;
+    /** Returns null once the aborted transaction has a successor, or a new outcome. */
+    private @Nullable Suspension repeatOperation(RepeatableOperation operation) {
         try {
+            Suspension turn = operation.awaitTurn();
+            if (turn != null) {
+                return turn;
+            }
+            Transaction aborted = Objects.requireNonNull(transaction);
+            Transaction attempt = connection.beginTransaction(aborted.getOptions());
+            attempt.continueRequest(aborted, 0);
+            transaction = attempt;
+            outcome = null;
             operation.runAttempt(attempt);
         } catch (SqlException e) {
             outcome = CompletableFuture.failedFuture(e);
             setRepeatableOperation(null);
         }
+        return null;
     }
 
     private static boolean isConflict(CompletableFuture<Long> completed) {
@@ -527,6 +549,10 @@ final class TransactionBlock {
     private void endTransaction(boolean isCommit) {
         truncatedTable = null;
         setRepeatableOperation(null);
+        if (schemaChangeTicket != null) {
+            schemaChangeTicket.leaveQueue(isCommit);
+            schemaChangeTicket = null;
+        }
         if (isEndingPart) {
             transaction = null;
             outcome = null;

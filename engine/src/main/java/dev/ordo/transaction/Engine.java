@@ -10,6 +10,7 @@ import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.commit.Submitter;
 import dev.ordo.coordinator.contention.CommitIntents;
 import dev.ordo.coordinator.contention.HotRow;
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.statemachine.DecodedEntry;
@@ -176,6 +177,10 @@ public final class Engine implements AutoCloseable {
     /** Returns whether over half of the budget for transactions is reserved. */
     public boolean isMemoryScarce() {
         return site.memory.isOverHalfReserved();
+    }
+
+    public SchemaChangeQueue.Ticket createSchemaChangeTicket() {
+        return site.schemaChangeQueue.createTicket();
     }
 
     public SqlEngine getSqlEngine() {

@@ -128,6 +128,7 @@ final class RecordingTransaction extends BufferedTransaction {
     private boolean hasStructuralWrites;
     private boolean isSnapshotReleased;
     private boolean hasReadRows;
+    private boolean hasFoundRows;
     private int receivedStepCount;
     private int droppedReadCount;
     private int largestValueBytes;
@@ -270,6 +271,10 @@ final class RecordingTransaction extends BufferedTransaction {
     /** Returns whether it has read more than the catalog, even if it records nothing. */
     boolean hasReadRows() {
         return hasReadRows;
+    }
+
+    boolean hasFoundRows() {
+        return hasFoundRows;
     }
 
     boolean isRecording() {
@@ -669,6 +674,7 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRead(Read.Kind kind, byte[] key) {
         hasReadRows |= key[0] != CATALOG_PREFIX;
+        hasFoundRows |= key[0] != CATALOG_PREFIX && kind != Read.Kind.ABSENT;
         if (key[0] == CATALOG_PREFIX && privateSequences.tryDeferCounterRead(kind, key)) {
             return;
         }
@@ -694,6 +700,7 @@ final class RecordingTransaction extends BufferedTransaction {
     @Override
     protected void recordRange(byte[] start, byte[] end, long rowCount) {
         hasReadRows |= start[0] != CATALOG_PREFIX;
+        hasFoundRows |= start[0] != CATALOG_PREFIX && rowCount > 0;
         if (rowCount == 0) {
             addScanCost(start, 1);
         }

@@ -16,6 +16,7 @@ import dev.ordo.coordinator.consistency.ReplicaRuns;
 import dev.ordo.coordinator.consistency.SeqnoWaiters;
 import dev.ordo.coordinator.contention.HotRows;
 import dev.ordo.coordinator.contention.RowIntents;
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.catalog.AccessControl;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
@@ -77,6 +78,7 @@ final class SiteServices {
     final ReplicaRuns replicas;
     final AdmissionControl admission;
     final RowIntents intents;
+    final SchemaChangeQueue schemaChangeQueue;
     final SequenceBlocks sequences;
     final SeqnoWaiters seqnoWaiters;
     final Committer committer;
@@ -128,6 +130,7 @@ final class SiteServices {
                 counters,
                 config.initialWindowBytes());
         intents = new RowIntents(config.siteId(), scheduler, submitter);
+        schemaChangeQueue = new SchemaChangeQueue(scheduler, submitter, intents);
         sequences = new SequenceBlocks(scheduler, submitter);
         replicas = new ReplicaRuns(config.siteId(), store, attachments, submitter, scheduler.getNanoTime());
         seqnoWaiters = new SeqnoWaiters(store, scheduler);

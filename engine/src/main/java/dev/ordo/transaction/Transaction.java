@@ -137,6 +137,11 @@ public final class Transaction {
         return recording != null && recording.hasReadRows();
     }
 
+    /** As {@link #hasReadRows}, but empty ranges and absent keys do not count, such as those of a new table's index build. */
+    public boolean hasFoundRows() {
+        return recording != null && recording.hasFoundRows();
+    }
+
     /** Returns an estimate of the heap that it holds outside the site's budget for transactions. */
     public long getUnreservedBytes() {
         return executor.getHeldByteCount() + (recording == null ? 0 : recording.getUnreservedByteCount());

@@ -2,6 +2,7 @@ package dev.ordo.coordinator.contention;
 
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.keyspace.KeyValueTransaction.ClaimResult;
 import dev.ordo.statemachine.Message;
 import dev.ordo.statemachine.Outcome;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowIntents {
     private static final int MAX_TURN_QUEUE_COUNT = 4096;
+    private static final byte[] VERSION_KEY = CatalogKeys.getVersionKey();
 
     /** A write that commits only if its row is unchanged since snapshotSeqno. */
     private record PendingWrite(Object owner, long snapshotSeqno, Write write) {}
@@ -130,6 +132,12 @@ public final class RowIntents {
         return turns != null && turns.isReservedForOtherSite();
     }
 
+    /** Returns whether this site has, or waits for, the turn on the row at key. */
+    boolean hasRequestedTurn(byte[] key) {
+        TurnQueue turns = getIntent(key).turns();
+        return turns != null && turns.hasOwnRequest();
+    }
+
     /** Notes that a local transaction has aborted on the row at key, and asks for a turn if that keeps happening. */
     public void handleLocalAbort(byte[] key) {
         if ((turnKeys.size() < MAX_TURN_QUEUE_COUNT || getIntent(key).turns() != null)
@@ -153,17 +161,25 @@ public final class RowIntents {
         }
         if (message instanceof Message.RequestTurn request) {
             openTurnQueue(request.key()).handleRequest(originSiteId, nowNanos);
-        } else if (!turnKeys.isEmpty()
-                && message instanceof Message.Commit commit
-                && outcome.isCommitted()
-                && CommitIntents.hasExposedRows(commit)) {
-            for (byte[] key : CommitIntents.of(commit).turnKeys()) {
+        } else if (!turnKeys.isEmpty() && message instanceof Message.Commit commit && outcome.isCommitted()) {
+            for (byte[] key : listTurnKeys(commit)) {
                 TurnQueue turns = getIntent(key).turns();
                 if (turns != null) {
                     turns.handleWrite(originSiteId, nowNanos);
                 }
             }
         }
+    }
+
+    private List<byte[]> listTurnKeys(Message.Commit commit) {
+        if (CommitIntents.hasExposedRows(commit)) {
+            return CommitIntents.of(commit).turnKeys();
+        }
+        boolean endsSchemaChangeTurn = getIntent(VERSION_KEY).turns() != null
+                && commit.steps().stream()
+                        .flatMap(step -> step.writes().stream())
+                        .anyMatch(write -> CatalogKeys.isVersionKey(write.key()));
+        return endsSchemaChangeTurn ? List.of(VERSION_KEY) : List.of();
     }
 
     /** Ends the turns that have timed out, and forgets the rows and sites that no longer contend. */

@@ -48,6 +48,10 @@ final class TurnQueue {
         return !waitingSiteIds.isEmpty() && waitingSiteIds.element() != siteId;
     }
 
+    synchronized boolean hasOwnRequest() {
+        return waitingSiteIds.contains(siteId);
+    }
+
     /** Notes that a local transaction has aborted, and returns whether this site should now ask for a turn. */
     synchronized boolean recordLocalAbort(long nowNanos) {
         if (abortCount == 0 || nowNanos - lastAbortNanos > MAX_ABORT_GAP_NANOS) {
@@ -55,9 +59,7 @@ final class TurnQueue {
             firstAbortNanos = nowNanos;
         }
         lastAbortNanos = nowNanos;
-        if (++abortCount < STARVATION_ABORT_COUNT
-                || nowNanos - firstAbortNanos < STARVATION_NANOS
-                || waitingSiteIds.contains(siteId)) {
+        if (++abortCount < STARVATION_ABORT_COUNT || nowNanos - firstAbortNanos < STARVATION_NANOS || hasOwnRequest()) {
             return false;
         }
         abortCount = 0;

@@ -1,0 +1,124 @@
+package dev.ordo.coordinator.contention;
+
+import dev.ordo.coordinator.Scheduler;
+import dev.ordo.coordinator.commit.Futures;
+import dev.ordo.coordinator.commit.Submitter;
+import dev.ordo.sql.catalog.CatalogKeys;
+import dev.ordo.statemachine.Message;
+import java.util.Comparator;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the attempts of schema changes, which all conflict. After a conflict, those of this site run one at a time, oldest first,
+ * and the sites alternate through the {@link TurnQueue} of the catalog's version key. It only delays attempts: certification
+ * still decides each outcome. Thread-safe.
+ */
+public final class SchemaChangeQueue {
+    private static final byte[] VERSION_KEY = CatalogKeys.getVersionKey();
+
+    /** A ticket leaves the queue this long after its last {@link Ticket#awaitTurn}, so that slow DDL does not block the others. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The first ticket yields to other sites for this long, unless it has conflicted and so requests a turn of its own. */
+    private static final long MAX_YIELD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Ends the retries against schema changes that do not queue, such as those in transaction blocks. */
+    private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private static final long FIRST_TICKET_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Scheduler scheduler;
+    private final Submitter submitter;
+    private final RowIntents intents;
+
+    /** Its monitor guards the mutable fields of this queue and its tickets. */
+    private final TreeSet<Ticket> tickets = new TreeSet<>(Comparator.comparingLong(ticket -> ticket.index));
+
+    private long ticketCount;
+    private CompletableFuture<?> turnRequest = Futures.DONE;
+
+    public SchemaChangeQueue(Scheduler scheduler, Submitter submitter, RowIntents intents) {
+        this.scheduler = scheduler;
+        this.submitter = submitter;
+        this.intents = intents;
+    }
+
+    public Ticket createTicket() {
+        synchronized (tickets) {
+            return new Ticket(++ticketCount);
+        }
+    }
+
+    /** The priority of one transaction, in all of its attempts. */
+    public final class Ticket {
+        private final long index;
+
+        /** The time of its creation, or of the last commit of an older ticket. */
+        private long progressNanos = scheduler.getNanoTime();
+
+        private long lastPollNanos;
+        private @Nullable Long yieldStartNanos;
+        private boolean hasConflicted;
+        private CompletableFuture<Void> wait = Futures.DONE;
+
+        private Ticket(long index) {
+            this.index = index;
+        }
+
+        public void recordConflict() {
+            synchronized (tickets) {
+                hasConflicted = true;
+            }
+        }
+
+        public boolean hasTimedOut() {
+            synchronized (tickets) {
+                return scheduler.getNanoTime() - progressNanos > PROGRESS_TIMEOUT_NANOS;
+            }
+        }
+
+        /** Call it before each attempt, until the future is complete at once. The future never fails. */
+        public CompletableFuture<Void> awaitTurn() {
+            synchronized (tickets) {
+                long nowNanos = scheduler.getNanoTime();
+                while (!tickets.isEmpty() && nowNanos - tickets.first().lastPollNanos > IDLE_TIMEOUT_NANOS) {
+                    tickets.removeFirst();
+                }
+                boolean isReserved = intents.isReservedForOtherSite(VERSION_KEY);
+                if (hasTimedOut() || (!hasConflicted && !isReserved && tickets.isEmpty())) {
+                    return Futures.DONE;
+                }
+                lastPollNanos = nowNanos;
+                tickets.add(this);
+                if (tickets.first().index != index) {
+                    wait = Futures.createTimed(scheduler, nowNanos + POLL_NANOS);
+                    return wait;
+                }
+                if (hasConflicted && turnRequest.isDone() && !intents.hasRequestedTurn(VERSION_KEY)) {
+                    turnRequest = submitter.submit(new Message.RequestTurn(VERSION_KEY));
+                }
+                yieldStartNanos = yieldStartNanos != null ? yieldStartNanos : Long.valueOf(nowNanos);
+                return isReserved && (hasConflicted || nowNanos - yieldStartNanos < MAX_YIELD_NANOS)
+                        ? Futures.createTimed(scheduler, nowNanos + FIRST_TICKET_POLL_NANOS)
+                        : Futures.DONE;
+            }
+        }
+
+        /** Call it when an attempt has ended. A later attempt enters the queue with the same priority. */
+        public void leaveQueue(boolean isCommitted) {
+            CompletableFuture<Void> nextWait = Futures.DONE;
+            synchronized (tickets) {
+                if (tickets.remove(this) && isCommitted && !tickets.isEmpty()) {
+                    long nowNanos = scheduler.getNanoTime();
+                    tickets.tailSet(this).forEach(younger -> younger.progressNanos = nowNanos);
+                    nextWait = tickets.first().wait;
+                }
+            }
+            Futures.complete(nextWait);
+        }
+    }
+}
