@@ -74,6 +74,19 @@ class HeapLimitTest {
         otherClient.run("DELETE FROM notes WHERE id >= 12");
     }
 
+    /** Each needs a tenth of the heap, and their last chunks are applied together. */
+    @Test
+    void keepsTwoMediumCommitsOutOfOneEntry() {
+        cluster.apply(new Message.DeclareHeap(12_000_000));
+        TestClient otherClient = cluster.connect(1);
+        client.execute("INSERT INTO notes SELECT n, '' FROM generate_series(100001, 110000) n");
+        otherClient.execute("INSERT INTO notes SELECT n, '' FROM generate_series(200001, 210000) n");
+        CompletableFuture<Long> commit = client.startCommit();
+        CompletableFuture<Long> otherCommit = otherClient.startCommit();
+
+        assertThat(cluster.await(commit)).isNotEqualTo(cluster.await(otherCommit));
+    }
+
     @Test
     void refusesASlotWhoseDefinitionsAreTooLarge() {
         createTablesWithLargeEnum();

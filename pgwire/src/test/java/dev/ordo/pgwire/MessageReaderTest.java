@@ -1,5 +1,6 @@
 package dev.ordo.pgwire;
 
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,5 +30,16 @@ class MessageReaderTest {
         assertThat(budget.availablePermits()).isZero();
         assertThat(first.nextMessage(MESSAGE_BYTES)).isFalse();
         assertThat(budget.availablePermits()).isEqualTo(MESSAGE_BYTES);
+    }
+
+    @Test
+    void stalledMessageLeavesTheBudgetToACompleteOne() {
+        assertThat(createReaderWithHeader().nextMessage(MESSAGE_BYTES)).isFalse();
+        MessageReader other = createReaderWithHeader();
+        other.append(Unpooled.wrappedBuffer(new byte[MESSAGE_BYTES - Integer.BYTES]));
+
+        assertStillFails(
+                "while it handles other large messages",
+                () -> assertThat(other.nextMessage(MESSAGE_BYTES)).isTrue());
     }
 }
