@@ -8,8 +8,6 @@ Symptom: 1 of 100 triggers was missing, after a 40001.
 
 Cause: one job commits in each round, and a statement had 16 attempts.
 
-Fix: `SchemaChangeRetry` allows DDL that reads no rows 10,000 attempts, as long as other schema changes keep committing.
+Fix: `SchemaChangeRetry` repeats DDL that reads no rows while other schema changes commit, [in a queue](bug-ddl-starves-beside-other-ddl.md).
 
-Cost: beside a steady stream of other schema changes, DDL can keep retrying for minutes before it commits or fails.
-
-Test: `ParallelRestoreTest.concurrentGrantsAllCommit`.
+Test: `SchemaChangeFairnessTest.commitsAfterManyLostRounds`.

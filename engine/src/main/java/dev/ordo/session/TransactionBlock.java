@@ -1,5 +1,6 @@
 package dev.ordo.session;
 
+import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.session.settings.SessionSettings;
 import dev.ordo.session.settings.Setting;
@@ -87,7 +88,7 @@ final class TransactionBlock {
     /** The only work of the engine's transaction, if it can run again after a conflict at COMMIT. */
     private @Nullable RepeatableOperation repeatableOperation;
 
-    /** Null unless the engine's transaction began with DDL that the session can repeat. */
+    /** Null unless the engine's transaction began with a schema change that the session can repeat. */
     private SchemaChangeQueue.@Nullable Ticket schemaChangeTicket;
 
     /** Whether the engine's transaction is ending in the middle of the client's. */
@@ -357,7 +358,8 @@ final class TransactionBlock {
             if (transaction.hasWrites()) {
                 context.tracker.beginCommit();
             }
-            CompletableFuture<Void> preparation = transaction.prepareCommit(mode);
+            CompletableFuture<Void> turn = awaitOtherSites(transaction);
+            CompletableFuture<Void> preparation = turn.isDone() ? transaction.prepareCommit(mode) : turn;
             if (!preparation.isDone()) {
                 return new Suspension.Completion(preparation);
             }
@@ -388,7 +390,11 @@ final class TransactionBlock {
             if (mode == ReadMode.NON_BLOCKING) {
                 return Suspension.WORKER;
             }
-            if (startRetry()) {
+            Suspension turn = awaitRetryTurn();
+            if (turn != null) {
+                return turn;
+            }
+            if (!isConflict(outcome) || startRetry()) {
                 return commit(mode);
             }
         }
@@ -459,12 +465,36 @@ final class TransactionBlock {
                 && context.settings.getValues().equals(statementValues);
     }
 
+    /** That a statement such as setval changes the schema is known only after its first attempt has run. */
+    private CompletableFuture<Void> awaitOtherSites(Transaction attempt) {
+        StatementRetry first = state == State.IMPLICIT && retry == null ? attempt.findRetry() : null;
+        SchemaChangeQueue.Ticket ticket = first == null ? null : first.findTicket();
+        return ticket == null ? Futures.DONE : ticket.awaitOtherSites();
+    }
+
+    /** Returns null if the aborted transaction's retry may begin now, or an interruption has replaced its outcome. */
+    private @Nullable Suspension awaitRetryTurn() {
+        retry = retry != null
+                ? retry
+                : Objects.requireNonNull(Objects.requireNonNull(transaction).findRetry());
+        SchemaChangeQueue.Ticket ticket = retry.findTicket();
+        if (ticket == null) {
+            return null;
+        }
+        ticket.recordConflict();
+        try {
+            return awaitSchemaChangeTurn(ticket);
+        } catch (SqlException e) {
+            outcome = CompletableFuture.failedFuture(e);
+            return null;
+        }
+    }
+
     /** Returns whether the aborted transaction has a successor, or a new outcome. */
     private boolean startRetry() {
         Transaction aborted = Objects.requireNonNull(transaction);
-        retry = retry != null ? retry : Objects.requireNonNull(aborted.findRetry());
         try {
-            Transaction attempt = retry.startAttempt(aborted);
+            Transaction attempt = Objects.requireNonNull(retry).startAttempt(aborted);
             if (attempt == null) {
                 return false;
             }

@@ -1,5 +1,6 @@
 package dev.ordo.transaction;
 
+import dev.ordo.coordinator.contention.SchemaChangeQueue;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.storage.ReadMode;
 import java.util.Objects;
@@ -21,6 +22,7 @@ public final class StatementRetry {
 
     private final Connection connection;
     private final boolean isSchemaChange;
+    private final SchemaChangeQueue.@Nullable Ticket ticket;
     private final PreparedSql statement;
     private final @Nullable Object[] parameters;
     private final boolean allowsNewColumns;
@@ -38,6 +40,7 @@ public final class StatementRetry {
             long startNanos,
             boolean isSchemaChange) {
         this.isSchemaChange = isSchemaChange;
+        this.ticket = isSchemaChange ? connection.site.schemaChangeQueue.createTicket() : null;
         this.connection = connection;
         this.statement = statement;
         this.parameters = parameters;
@@ -45,6 +48,11 @@ public final class StatementRetry {
         this.heldResult = result;
         this.latestResult = result;
         this.startNanos = startNanos;
+    }
+
+    /** Returns null unless the statement is a schema change. */
+    public SchemaChangeQueue.@Nullable Ticket findTicket() {
+        return ticket;
     }
 
     /** Returns the uncommitted successor of aborted, or null if there is none. It may block, and throws the statement's error. */
@@ -55,7 +63,8 @@ public final class StatementRetry {
         }
         attemptCount++;
         Transaction attempt = connection.beginTransaction(aborted.getOptions());
-        attempt.continueRequest(aborted, elapsedNanos);
+        // The attempts of a schema change can outlast the bound on an answer, so each has its own.
+        attempt.continueRequest(aborted, isSchemaChange ? 0 : elapsedNanos);
         boolean isUsable = false;
         try {
             latestResult = attempt.execute(statement, parameters, allowsNewColumns, ReadMode.BLOCKING);

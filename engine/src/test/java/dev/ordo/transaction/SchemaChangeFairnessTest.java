@@ -18,6 +18,8 @@ class SchemaChangeFairnessTest {
     private static final String COMMENT_SCRIPT =
             "COMMENT ON TABLE seats IS '%1$d'; COMMENT ON COLUMN seats.id IS '%1$d'";
 
+    private static final String SETVAL = "SELECT setval('tickets', 1000 + %d)";
+
     private final VirtualCluster cluster = new VirtualCluster(3);
     private final List<SqlState> errors = new ArrayList<>();
     private int queryCount;
@@ -28,6 +30,7 @@ class SchemaChangeFairnessTest {
     @BeforeEach
     void createTable() {
         cluster.connect(1).run("CREATE TABLE seats (id int PRIMARY KEY)");
+        cluster.connect(1).run("CREATE SEQUENCE tickets");
         cluster.getSite(2).submitDelayNanos = Duration.ofMillis(20).toNanos();
         cluster.getSite(3).submitDelayNanos = Duration.ofMillis(40).toNanos();
     }
@@ -37,6 +40,7 @@ class SchemaChangeFairnessTest {
             strings = {
                 COMMENT,
                 COMMENT_SCRIPT,
+                SETVAL,
                 "CREATE TABLE a%d (id int PRIMARY KEY)",
                 "CREATE TABLE a%1$d (id serial PRIMARY KEY); CREATE TABLE b%1$d (id int UNIQUE REFERENCES a%1$d)"
             })
@@ -73,8 +77,21 @@ class SchemaChangeFairnessTest {
         assertThat(result).isCompletedWithValue(List.of(SqlState.SERIALIZATION_FAILURE));
     }
 
+    /** Its client also uses site 2, for which the answer must have time to wait. */
     @ParameterizedTest
-    @ValueSource(strings = {COMMENT, COMMENT_SCRIPT})
+    @ValueSource(strings = {COMMENT, COMMENT_SCRIPT, SETVAL})
+    void commitsAfterManyLostRounds(String query) {
+        CompletableFuture<List<SqlState>> result = startStarvedQuery(query);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(result).isNotDone();
+
+        isStopped = true;
+
+        assertThat(cluster.await(result)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COMMENT, COMMENT_SCRIPT, SETVAL})
     void cancelEndsTheWaitInTheQueue(String query) {
         var _ = startStarvedQuery(COMMENT);
         cluster.runFor(Duration.ofSeconds(1));
@@ -106,6 +123,7 @@ class SchemaChangeFairnessTest {
     private CompletableFuture<List<SqlState>> startStarvedQuery(String query) {
         cluster.getSite(3).submitDelayNanos = Duration.ofMillis(100).toNanos();
         startQueryLoop(1, "BEGIN; " + COMMENT + "; COMMIT");
+        cluster.connect(2, "starved").run("SELECT 1");
         return new VirtualSession(cluster, 3, "starved").startQuery(query.formatted(-1));
     }
 

@@ -88,8 +88,9 @@ public final class SchemaChangeQueue {
                 while (!tickets.isEmpty() && nowNanos - tickets.first().lastPollNanos > IDLE_TIMEOUT_NANOS) {
                     tickets.removeFirst();
                 }
-                boolean isReserved = intents.isReservedForOtherSite(VERSION_KEY);
-                if (hasTimedOut() || (!hasConflicted && !isReserved && tickets.isEmpty())) {
+                boolean isContended =
+                        hasConflicted || !tickets.isEmpty() || intents.isReservedForOtherSite(VERSION_KEY);
+                if (!isContended || hasTimedOut()) {
                     return Futures.DONE;
                 }
                 lastPollNanos = nowNanos;
@@ -101,8 +102,17 @@ public final class SchemaChangeQueue {
                 if (hasConflicted && turnRequest.isDone() && !intents.hasRequestedTurn(VERSION_KEY)) {
                     turnRequest = submitter.submit(new Message.RequestTurn(VERSION_KEY));
                 }
+                return awaitOtherSites();
+            }
+        }
+
+        /** As {@link #awaitTurn}, without entering the queue: for an attempt that has run already, and would be outdated after that. */
+        public CompletableFuture<Void> awaitOtherSites() {
+            synchronized (tickets) {
+                long nowNanos = scheduler.getNanoTime();
                 yieldStartNanos = yieldStartNanos != null ? yieldStartNanos : Long.valueOf(nowNanos);
-                return isReserved && (hasConflicted || nowNanos - yieldStartNanos < MAX_YIELD_NANOS)
+                return intents.isReservedForOtherSite(VERSION_KEY)
+                                && (hasConflicted || nowNanos - yieldStartNanos < MAX_YIELD_NANOS)
                         ? Futures.createTimed(scheduler, nowNanos + FIRST_TICKET_POLL_NANOS)
                         : Futures.DONE;
             }
