@@ -254,7 +254,7 @@ public final class ClientSession implements AutoCloseable {
     public void closeStatement(String statementName) {
         start(false, _ -> {
             objects.removeStatement(statementName);
-            writer.writeCloseComplete();
+            block.heldResults.writeCloseComplete();
             return null;
         });
     }
@@ -263,7 +263,7 @@ public final class ClientSession implements AutoCloseable {
     public void closePortal(String portalName) {
         start(false, _ -> {
             objects.closePortal(portalName);
-            writer.writeCloseComplete();
+            block.heldResults.writeCloseComplete();
             return null;
         });
     }

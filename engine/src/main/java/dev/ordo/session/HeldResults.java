@@ -52,7 +52,16 @@ final class HeldResults {
         lastResponseEnd = -1;
     }
 
-    /** Removes the last statement's response if nothing follows it, so that an error can replace it. */
+    /** Writes CloseComplete, as a part of a response that it follows. */
+    void writeCloseComplete() {
+        boolean followsResponse = lastResponseEnd == writer.getPosition();
+        writer.writeCloseComplete();
+        if (followsResponse) {
+            lastResponseEnd = writer.getPosition();
+        }
+    }
+
+    /** Removes the last statement's response if only CloseComplete follows it, as if the error that replaces it had skipped that Close. */
     void retractLastResponse() {
         if (lastResponseEnd == writer.getPosition()) {
             writer.truncate(lastResponseStart);

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Another client commits between a transaction's first execution and its commit, which forces a replay. */
 class HeldResultTest extends ServerFixture {
@@ -110,6 +112,16 @@ class HeldResultTest extends ServerFixture {
         client.pipeline(SELL);
         commitConflictAfter(1);
         assertThat(client.sync()).containsExactly("1", "2", "E:23514", "Z:I");
+    }
+
+    /** r2dbc-postgresql closes the portal before Sync, and its callers may stop reading at the first row. */
+    @ParameterizedTest
+    @CsvSource({"100, '1, 2, E:23514, Z:I'", "101, '1, 2, D:101, C:UPDATE 1, 3, 3, Z:I'"})
+    void closeBeforeSyncLeavesTheResultReplaceable(int maxSold, String expectedMessages) throws IOException {
+        client.queryRows("ALTER TABLE seats ADD CHECK (sold <= %d)".formatted(maxSold));
+        client.pipeline(SELL).add('C', 'P', "").add('C', 'S', "");
+        commitConflictAfter(1);
+        assertThat(String.join(", ", client.sync())).isEqualTo(expectedMessages);
     }
 
     @Test
