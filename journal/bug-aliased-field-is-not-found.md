@@ -1,13 +1,21 @@
-# (alias).column ignores column aliases
+# (alias).column ignored column aliases
 
-Status: open in views and standard bodies; fixed elsewhere
+Status: fixed
 
 Found by the independent test of the fixes at ce775fc4. For a table, release 0.2.0 has the bug.
 
-Symptom: `(r).origin FROM routes r(destination, origin)` returned the other column.
+Symptom: `(r).origin FROM routes r(destination, origin)` returned the other column. CREATE TABLE AS took that column's type.
 
 Cause: [a whole row has the names of its row type](bug-whole-row-of-function-shows-aliases.md), but PostgreSQL reads `(r).origin` as `r.origin`.
 
-Fix: a direct field selection sees the aliases. For a table in a view or a standard body it still does not, because stored texts rely on that.
+Fix: a direct field selection sees the aliases. Stored text still binds as it did, so a new view or standard body is stored with
+`r.origin`. Where stored text relies on the table's own name, a dump and a rewrite after a rename write `(COALESCE(r.*)).origin`. Both forms
+have one meaning in every release and in PostgreSQL (`AliasedFields`).
 
-Test: `names_and_records.sql` in `ScriptedComparisonTest`. `EarlierDefinitionsTest.viewSelectsAFieldByItsColumnAlias` is expected to fail.
+Failed attempts: the first fix left out views and standard bodies.
+
+Cost: a definition with a field selection and column aliases is bound once more. An existing one keeps the column that it had, until it is
+created again from its source, from `pg_get_viewdef` or from a dump of an earlier release. So does a body that was created before its table.
+
+Test: `names_and_records.sql` in `ScriptedComparisonTest`; `EarlierDefinitionsTest.viewSelectsAFieldByItsColumnAlias` and
+`storedSelectionIgnoresColumnAliasesAlsoAfterARestore`.

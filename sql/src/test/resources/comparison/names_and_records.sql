@@ -224,3 +224,20 @@ select to_json(v) from leg_documents v (x, y)
 select (v).document, (v.*).document from leg_documents v (platform, document)
 select (u).* from list_legs() u (x, y)
 select (l).trip from legs l (station, trip)
+-- So does one in a view, in a standard body and in CREATE TABLE AS.
+create table fares (cents int, label text, zones int[])
+insert into fares values (250, 'short', '{1,2}')
+create view swapped_fares as select (f).cents, (f.*).label, ((f)).z[2], (select (f).cents || '!') as marked from fares f (label, cents, z)
+select * from swapped_fares
+create view expanded_fares as select (f).*, row((f).*)::text as packed from fares f (label, cents)
+select * from expanded_fares
+create view grouped_fares as select (f).cents, count(*) from (values (1), (2)) n (i) left join fares f (label, cents) on i = 1 group by (f).cents order by (f).cents
+select * from grouped_fares
+create function get_fare_label() returns text return (select (f).cents from fares f (label, cents))
+create function list_fare_cents(f int) returns int return (select (g).label + f from fares g (label, cents))
+select get_fare_label(), list_fare_cents(1)
+create table copied_fares as select (f).cents, (f).label from fares f (label, cents) with no data
+select * from copied_fares
+alter table fares rename cents to price
+alter table fares add note text
+select *, get_fare_label() from swapped_fares, expanded_fares

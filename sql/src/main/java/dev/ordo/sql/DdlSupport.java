@@ -90,6 +90,10 @@ public interface DdlSupport {
     /** As {@link #resolveExpressionNames}, for a statement in the body of the SQL function routine. */
     ResolvedNames resolveBodyNames(Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath);
 
+    /** As {@link #resolveBodyNames}, for text that is not stored yet. routine is null for the query of a view. */
+    ResolvedNames resolveNewNames(
+            Catalog catalog, DmlStatement statement, @Nullable Routine routine, List<String> searchPath);
+
     /** Returns the catalog as it is stored, in which the types of all objects have the current enum labels. */
     Catalog loadCatalog();
 

@@ -40,6 +40,7 @@ public record ResolvedNames(
         List<ItemColumn> itemColumns,
         Map<Integer, List<String>> implicitInsertColumns,
         Map<Integer, String> parameterReferences,
+        List<AliasedField> aliasedFields,
         DdlSupport.QueryDescription description) {
     /** A call of name. routineOid is 0 for a built-in function. */
     public record CallTarget(QualifiedName name, int routineOid) {}
@@ -52,6 +53,9 @@ public record ResolvedNames(
 
     /** {@code (record).*}, and the fields that it stands for. */
     public record RecordExpansion(Expression.FieldSelection selection, List<String> fieldNames) {}
+
+    /** A selection from the row of the table called itemName, whose meaning depends on whether it sees the column aliases. */
+    public record AliasedField(Expression.FieldSelection selection, String itemName) {}
 
     /** A reference to a column of the table that a statement modifies. */
     public record TargetColumn(Expression.ColumnReference reference, View.Dependency origin) {}

@@ -126,6 +126,7 @@ record DefinitionRewriter(StoredDefinition definition, Catalog oldCatalog, Catal
             }
             ResolvedNames names = definition.resolveNames(oldText, oldCatalog, support);
             String text = rewriteText(oldText, names, usesColumnAliases);
+            text = AliasedFields.rewriteStoredText(text, current, catalog, support);
             return names.targets()
                             .equals(current.resolveNames(text, catalog, support).targets())
                     ? text

@@ -47,6 +47,7 @@ public final class DumpedDefinitions {
                 StoredDefinition definition = entry.getValue();
                 String text =
                         definition.isStatement() ? definition.getText() : qualifyText(definition, catalog, support);
+                text = keepAliasedFields(text, definition, catalog, support);
                 if (!text.equals(definition.getText())) {
                     current = Objects.requireNonNull(
                                     StoredDefinition.listDefinitions(current).get(entry.getKey()))
@@ -56,6 +57,17 @@ public final class DumpedDefinitions {
             }
         }
         return result;
+    }
+
+    /** Returns text, which stands for definition, in a form that keeps its meaning when a restore reads it as new text. */
+    private static String keepAliasedFields(
+            String text, StoredDefinition definition, Catalog catalog, DdlSupport support) {
+        try {
+            return AliasedFields.rewriteStoredText(text, definition, catalog, support);
+        } catch (SqlException e) {
+            DefinitionRewriter.requireBindingError(e);
+            return text;
+        }
     }
 
     private static boolean hasNamesake(int oid, Catalog catalog) {

@@ -52,7 +52,9 @@ final class StandardBodies {
         return replaceStatements(
                 routine,
                 Parser.parseScript(routine.body()).stream()
-                        .map(statement -> qualifyStatement(expandTableCommands(statement), routine, context)));
+                        .map(statement ->
+                                AliasedFields.rewriteNewText(expandTableCommands(statement), routine, context))
+                        .map(text -> qualifyStatement(text, routine, context)));
     }
 
     private static String qualifyStatement(String text, Routine routine, DdlContext context) {

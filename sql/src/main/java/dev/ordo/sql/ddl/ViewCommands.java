@@ -52,14 +52,15 @@ final class ViewCommands {
     void createView(DdlStatement.CreateView statement) {
         Schema schema = context.getCreationSchema(statement.name());
         String name = statement.name().name();
-        Query query = Parser.parseQuery(statement.queryText());
+        String queryText = AliasedFields.rewriteNewText(statement.queryText(), null, context);
+        Query query = Parser.parseQuery(queryText);
         if (!SyntaxTrees.findAll(query, DmlStatement.class).stream().allMatch(Query.class::isInstance)) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED, "views must not contain data-modifying statements in WITH");
         }
         QueryDescription description = describe(query);
         List<Column> columns = createColumns(description, statement.columnNames());
-        String storedText = context.createQualifier().rewriteQuery(expandNames(statement.queryText(), description));
+        String storedText = context.createQualifier().rewriteQuery(expandNames(queryText, description));
         List<View.Dependency> dependencies = resolveNames(storedText).dependencies();
         Relation existing = context.getCatalog().findRelation(new QualifiedName(schema.name(), name), List.of());
         ObjectHeader header;

@@ -94,11 +94,22 @@ final class DdlServices implements DdlSupport {
     @Override
     public ResolvedNames resolveBodyNames(
             Catalog catalog, DmlStatement statement, Routine routine, List<String> searchPath) {
-        RoutineParameters parameters = new RoutineParameters(catalog, routine);
+        return execution.bindWithStoredPath(
+                searchPath, () -> createBodyPlanner(catalog, routine).resolveNames(statement));
+    }
+
+    @Override
+    public ResolvedNames resolveNewNames(
+            Catalog catalog, DmlStatement statement, @Nullable Routine routine, List<String> searchPath) {
         return execution.bindWithStoredPath(
                 searchPath,
-                () -> new StatementPlanner(getEnvironment(catalog), execution, parameters.getTypes(), parameters)
-                        .resolveNames(statement));
+                () -> (routine == null ? createPlanner(catalog) : createBodyPlanner(catalog, routine))
+                        .resolveNewNames(statement));
+    }
+
+    private StatementPlanner createBodyPlanner(Catalog catalog, Routine routine) {
+        RoutineParameters parameters = new RoutineParameters(catalog, routine);
+        return new StatementPlanner(getEnvironment(catalog), execution, parameters.getTypes(), parameters);
     }
 
     @Override

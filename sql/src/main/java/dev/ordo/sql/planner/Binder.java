@@ -122,6 +122,9 @@ final class Binder {
     /** Whether the statement is the query of a new or stored view. */
     boolean isViewQuery;
 
+    /** Whether DDL has just received the statement, which it binds for a description and has not stored yet. */
+    boolean isNewDefinition;
+
     int tableScanCount;
     boolean isImmutable = true;
     /** Whether the statement contains INSERT, UPDATE or DELETE. */

@@ -289,12 +289,18 @@ final class ExpressionBinder {
     /** Returns whether {@code (relation).name} means {@code relation.name}. Stored definitions use the real names of a table's fields. */
     private boolean selectsByAlias(Scope.RangeVariable relation) {
         Expression.FieldSelection selection = directSelection;
-        return selection != null
-                && (selection.field() == null
-                        || relation.columns().stream()
-                                .anyMatch(column -> column.name().equals(selection.field())))
-                && (relation.table() == null
-                        || (!binder.isViewQuery && binder.refusesConstruct("a field that a column alias hides")));
+        if (selection == null
+                || (selection.field() != null
+                        && relation.columns().stream()
+                                .noneMatch(column -> column.name().equals(selection.field())))) {
+            return false;
+        }
+        if (relation.table() == null) {
+            return true;
+        }
+        binder.findNameRecorder().ifPresent(recorder -> recorder.recordAliasedField(selection, relation));
+        return (binder.isNewDefinition && binder.isInStatementText())
+                || binder.refusesConstruct("a field that a column alias hides");
     }
 
     static Scalar createRow(List<NamedValue> fields) {

@@ -62,6 +62,7 @@ final class NameRecorder {
     private final List<ResolvedNames.ItemColumn> itemColumns = new ArrayList<>();
     private final Map<Integer, List<String>> implicitInsertColumns = new TreeMap<>();
     private final Map<Integer, String> parameterReferences = new TreeMap<>();
+    private final List<ResolvedNames.AliasedField> aliasedFields = new ArrayList<>();
     private final List<FromItem> items = new ArrayList<>();
     private final Set<Integer> castEnumOids = new HashSet<>();
 
@@ -95,6 +96,7 @@ final class NameRecorder {
                 itemColumns,
                 implicitInsertColumns,
                 parameterReferences,
+                aliasedFields,
                 binder.describeQuery(resultColumns));
     }
 
@@ -174,6 +176,19 @@ final class NameRecorder {
         } else if (first != null) {
             targets.add(type.fields().stream().map(SqlType.Field::name).toList());
         }
+    }
+
+    /** Records selection, a field of the row of table, unless the column aliases make no difference to it. */
+    void recordAliasedField(Expression.FieldSelection selection, Scope.RangeVariable table) {
+        if (!selectFields(table.columns(), selection).equals(selectFields(table.rowFields(), selection))) {
+            aliasedFields.add(new ResolvedNames.AliasedField(selection, table.name()));
+        }
+    }
+
+    private static List<NamedValue> selectFields(List<NamedValue> columns, Expression.FieldSelection selection) {
+        return columns.stream()
+                .filter(column -> selection.field() == null || column.name().equals(selection.field()))
+                .toList();
     }
 
     void recordRowCast(TypeName name, SqlType type, Relation relation) {

@@ -202,6 +202,7 @@ public final class StatementPlanner {
     /** Binds the query of a view. */
     public DdlSupport.QueryDescription describeQuery(Query query) {
         binder.isViewQuery = true;
+        binder.isNewDefinition = true;
         BoundQuery bound = binder.queries.bindQuery(query, Scope.EMPTY).resolveUnknowns(binder);
         return binder.describeQuery(bound.columns());
     }
@@ -209,6 +210,12 @@ public final class StatementPlanner {
     /** Returns what the names in statement denote, whatever the privileges are. */
     public ResolvedNames resolveNames(DmlStatement statement) {
         return binder.resolveNames(statement);
+    }
+
+    /** As {@link #resolveNames}, for a statement that is not stored yet. */
+    public ResolvedNames resolveNewNames(DmlStatement statement) {
+        binder.isNewDefinition = true;
+        return resolveNames(statement);
     }
 
     /** Opens an inserter for columnNames of a table, or for all columns that are not generated if the list is empty. */

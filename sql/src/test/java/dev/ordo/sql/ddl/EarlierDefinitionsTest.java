@@ -40,14 +40,49 @@ class EarlierDefinitionsTest {
         assertThat(database.query("SELECT * FROM seats")).containsExactly("7");
     }
 
-    /** The texts that earlier releases have stored select such a field by the table's own name for it. */
     @Test
     void viewSelectsAFieldByItsColumnAlias() {
         database.executeScript("""
                 CREATE TABLE routes (origin text, destination text); INSERT INTO routes VALUES ('Bern', 'Chur');
                 CREATE VIEW returns AS SELECT (r).origin FROM routes r (destination, origin)""");
-        List<String> origins = database.query("SELECT * FROM returns");
-        ExpectedFailure.assertStillFails("Bern", () -> assertThat(origins).containsExactly("Chur"));
+        assertThat(database.query("SELECT * FROM returns")).containsExactly("Chur");
+    }
+
+    /** Earlier releases select such a field by the table's own name for it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(r).origin", "((r)).origin", "(r.*).origin", "(r).*"})
+    void storedSelectionIgnoresColumnAliasesAlsoAfterARestore(String selection) {
+        String query = "SELECT origin FROM (SELECT " + selection + " FROM public.routes r (destination, origin)) s";
+        database.executeScript("""
+                CREATE TABLE routes (origin text, destination text); INSERT INTO routes VALUES ('Bern', 'Chur');
+                CREATE VIEW returns AS SELECT '' AS origin; CREATE FUNCTION get_origin() RETURNS text RETURN ''""");
+        editObject(View.class, view -> view.withQueryText(query));
+        editObject(Routine.class, routine -> routine.withBody(Routine.STANDARD_BODY_MARKER + query));
+        String check = "SELECT origin || get_origin() FROM returns";
+        assertThat(database.query(check)).containsExactly("BernBern");
+
+        Catalog catalog = database.getEngine().qualifyDefinitions(database.getTransaction(), database);
+        database.execute("CREATE OR REPLACE VIEW returns AS "
+                + catalog.getObjects(View.class).getFirst().queryText());
+        database.execute("CREATE OR REPLACE FUNCTION get_origin() RETURNS text LANGUAGE sql AS $$"
+                + catalog.getObjects(Routine.class).getFirst().body() + "$$");
+        assertThat(database.query(check)).containsExactly("BernBern");
+
+        database.execute("ALTER TABLE routes RENAME origin TO start");
+        assertThat(database.query(check)).containsExactly("BernBern");
+    }
+
+    @Test
+    void definitionThatARenameHasGivenColumnAliasesCanBeCreatedAgain() {
+        database.executeScript("""
+                CREATE TABLE routes (origin text, destination text); INSERT INTO routes VALUES ('Bern', 'Chur');
+                CREATE VIEW starts AS SELECT (r).origin FROM routes r;
+                ALTER TABLE routes RENAME origin TO start; ALTER TABLE routes RENAME destination TO origin;
+                ALTER TABLE routes RENAME start TO destination""");
+        database.execute("CREATE VIEW copied_starts AS "
+                + database.query("SELECT pg_get_viewdef('starts')").getFirst());
+
+        assertThat(database.query("TABLE starts UNION ALL TABLE copied_starts")).containsExactly("Bern", "Bern");
     }
 
     /** Creates a trip, and an index on LOCAL_TIME whose entry has the offset UTC+3. */
