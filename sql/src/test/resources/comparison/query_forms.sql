@@ -55,3 +55,19 @@ SELECT row_to_json(ROW(1, ARRAY[2, 3]), true), array_to_json(ARRAY[1, 2], true)
 SELECT * FROM json_populate_recordset(NULL::record, '[{"a": 1}, {}]') AS r(a int)
 CREATE TYPE fare_class AS ENUM ('first')
 SELECT '_fare_class'::regtype::text, '"pg_catalog"."_int4"'::regtype::text, to_regtype('_missing')::text
+-- Two spellings of one expression are equal.
+create table departures (local_time timestamp(3), instant timestamptz, station text)
+insert into departures values ('2024-03-01 23:30', '2024-03-01 23:30+00', ' Bern'), ('2024-03-01 08:00', '2024-03-01 08:00+00', 'Bern'), ('infinity', '-infinity', null)
+select date(local_time), count(*) from departures group by local_time::date
+select cast(instant as date), count(*) from departures group by date(instant) having pg_catalog.date(instant) > '2000-01-01'
+select distinct date(local_time) from departures order by local_time::date
+select distinct on (date(instant)) instant::date from departures order by instant::date
+select text(local_time), count(*) from departures group by local_time::text
+select trim(station), count(*) from departures group by btrim(station)
+select substring(station from 2 for 2), count(*) from departures group by substring(station, 2, 2)
+select instant at time zone 'CET', count(*) from departures group by timezone('CET', instant)
+select station like 'B%', station != 'Bern' from departures group by station ~~ 'B%', station <> 'Bern'
+create table daily_reports (created_at timestamp)
+create unique index on daily_reports (date(created_at))
+create index on departures (date(instant))
+insert into daily_reports values ('2024-03-01 08:00'), ('2024-03-01 09:00') on conflict ((created_at::date)) do nothing

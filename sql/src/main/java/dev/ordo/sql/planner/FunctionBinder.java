@@ -25,6 +25,7 @@ import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
+import dev.ordo.sql.type.ValueContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -94,6 +95,13 @@ final class FunctionBinder {
         if (invocation.isSetReturning()) {
             return getBlock(SelectBlock.Position::allowsSets, SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions")
                     .addSetCall(invocation);
+        }
+        // Equal spellings must be equal expressions, for GROUP BY and indexes. The costs differ, so earlier entries
+        // keep the call.
+        if (name.equals("date")
+                && !(invocation.function.body() instanceof RoutineBody)
+                && binder.environment.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+            return coercions.coerce(invocation.arguments.getFirst(), Types.DATE, CastContext.EXPLICIT);
         }
         return coercions.fold(new Call(invocation.function, invocation.arguments));
     }
