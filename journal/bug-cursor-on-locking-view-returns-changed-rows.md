@@ -14,7 +14,7 @@ a view has such a clause.
 
 Failed attempts: none.
 
-Cost: A transaction that declares such a cursor is not replayed. A locking subquery in a join or a condition still skips no row. In
-PostgreSQL that depends on the plan.
+Cost: A transaction that declares such a cursor is not replayed. A locking subquery in a join or a condition needed
+[another fix](bug-joined-locking-subquery-returns-changed-rows.md).
 
 Test: `LockingCursorTest.everyLockedQueryThatRunsOnceSkipsRows`.

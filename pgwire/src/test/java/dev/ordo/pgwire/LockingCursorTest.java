@@ -2,12 +2,12 @@ package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row that its transaction changes ahead of a locking cursor is not returned, and does not count. */
@@ -151,7 +151,42 @@ class LockingCursorTest extends ServerFixture {
         List<String> rows = client.queryRows("""
         BEGIN; DECLARE c CURSOR FOR SELECT id FROM (SELECT id FROM seats FOR UPDATE) s JOIN seats USING (id);
         DELETE FROM seats WHERE id = 3; FETCH ALL FROM c""");
-        ExpectedFailure.assertStillFails(
-                "deleted row", () -> assertThat(rows).as("deleted row").doesNotContain("3"));
+        assertThat(rows).as("deleted row").doesNotContain("3");
+    }
+
+    /** Each of PostgreSQL's plans gives these rows. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "JOIN locked_seats USING (id)|1 2 4",
+                "JOIN (SELECT id FROM seats ORDER BY id LIMIT 3) l USING (id) FOR UPDATE OF l|1 2 4",
+                ", LATERAL (SELECT FROM seats WHERE id = s.id FOR UPDATE) l|1 2 4",
+                "WHERE id IN (SELECT id FROM seats ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED)|1 2 4",
+                "WHERE NOT EXISTS (SELECT FROM seats WHERE id = s.id LIMIT 1 FOR UPDATE)|3",
+                "WHERE (SELECT id FROM seats WHERE id = s.id FOR SHARE) IS NULL|3"
+            })
+    void everyLockingSubquerySkipsARowThatIsDeletedBeforeTheFirstFetch(String clause, String expectedIds)
+            throws IOException {
+        client.queryRows("CREATE VIEW locked_seats AS SELECT id FROM seats FOR UPDATE");
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR SELECT s.id FROM seats s " + clause);
+
+        assertThat(client.queryRows("DELETE FROM seats WHERE id = 3; FETCH ALL FROM c"))
+                .containsExactlyInAnyOrder(expectedIds.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT s.id FROM seats s, (SELECT FROM seats WHERE id = 1 FOR UPDATE) l",
+                "SELECT s.id FROM seats s, (SELECT FROM seats WHERE id = 1 FOR UPDATE) l FOR UPDATE OF l",
+                "SELECT s.id FROM seats s, (SELECT FROM seats ORDER BY id LIMIT 1) l FOR UPDATE OF l",
+                "SELECT s.id FROM seats s, (SELECT FROM seats WHERE id = 1 ORDER BY sold) l FOR UPDATE OF l",
+                "WITH l AS (SELECT FROM seats WHERE id = 1 FOR UPDATE) SELECT s.id FROM seats s, l, l m"
+            })
+    void lockedRowKeepsItsJoinPartnersAfterAnUpdate(String query) throws IOException {
+        client.queryRows("BEGIN; DECLARE c CURSOR FOR " + query + "; FETCH c; SELECT sell_seat(1)");
+
+        assertThat(client.queryRows("FETCH ALL FROM c")).containsExactly("2", "3", "4");
     }
 }

@@ -9,15 +9,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the queries in which a cursor skips changed rows: those that are locked and run once, as the only FROM item or an operand of a
- * set operation in another such query. Any other may be evaluated again for each row.
+ * Finds the queries in which a cursor skips changed rows, and those that run once: as the only FROM item or an operand of a set
+ * operation in another such query. Any other may be evaluated again for each row.
  */
 public final class LockingSources {
     private final Query outermostQuery;
     private final Set<Query> lockedQueries = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Query> inheritingQueries = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** For each relation that is scanned once, whether a locking clause applies to it. */
+    /** The queries and relations that are evaluated once. */
+    private final Set<Object> singleRunNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** For each relation, whether a locking clause applies to it. */
     private final IdentityHashMap<FromItem.Relation, Boolean> isLockedByRelation = new IdentityHashMap<>();
 
     /** The queries around the one that is being added, innermost first. */
@@ -27,10 +30,10 @@ public final class LockingSources {
         this(query, false);
     }
 
-    /** With inheritsLock, the locking clause of an outer query applies to query. */
+    /** With inheritsLock, the locking clause of an outer query applies to query, which may be joined there. */
     public LockingSources(Query query, boolean inheritsLock) {
         outermostQuery = query;
-        addQuery(query, inheritsLock);
+        addQuery(query, inheritsLock, !inheritsLock);
     }
 
     public boolean hasLockingClause() {
@@ -50,8 +53,19 @@ public final class LockingSources {
     public void addView(FromItem.Relation relation, Query query) {
         Boolean isLocked = isLockedByRelation.get(relation);
         if (isLocked != null) {
-            addQuery(query, isLocked);
+            addQuery(query, isLocked, singleRunNodes.contains(relation));
         }
+    }
+
+    /** Must get each query with a locking clause before it is bound, since those in expressions and shared WITH queries are not searched. */
+    public void addLockingQuery(Query query) {
+        if (!lockedQueries.contains(query)) {
+            addQuery(query, false, false);
+        }
+    }
+
+    public boolean isEvaluatedOnce(Query query) {
+        return singleRunNodes.contains(query);
     }
 
     private boolean locksItem(Query query, String name) {
@@ -61,34 +75,47 @@ public final class LockingSources {
                                 clause.tables().isEmpty() || clause.tables().contains(name));
     }
 
-    private void addQuery(Query query, boolean inheritsLock) {
+    private void addQuery(Query query, boolean inheritsLock, boolean runsOnce) {
+        if (runsOnce) {
+            singleRunNodes.add(query);
+        }
         if (inheritsLock) {
             inheritingQueries.add(query);
         }
-        // A skipped row must not count toward an inner limit either.
-        if (!query.locking().isEmpty() || (inheritsLock && (query.limit() != null || query.offset() != null))) {
+        // A skipped row must not count toward an inner limit either. PostgreSQL locks the rows of a sorted query before
+        // it joins them.
+        boolean checksOwnRows = query.limit() != null
+                || query.offset() != null
+                || (!runsOnce && !query.orderBy().isEmpty());
+        if (!query.locking().isEmpty() || (inheritsLock && checksOwnRows)) {
             lockedQueries.add(query);
         }
         enclosingQueries.push(query);
         if (query.body() instanceof Query.SetOperation operation) {
-            addQuery(operation.left(), false);
-            addQuery(operation.right(), false);
-        } else if (query.body() instanceof Query.Select select && select.from().size() == 1) {
-            addOnlyItem(query, select.from().getFirst());
+            addQuery(operation.left(), false, runsOnce);
+            addQuery(operation.right(), false, runsOnce);
+        } else if (query.body() instanceof Query.Select select) {
+            for (FromItem item : select.from()) {
+                addItem(query, item, runsOnce && select.from().size() == 1);
+            }
         }
         enclosingQueries.pop();
     }
 
-    private void addOnlyItem(Query query, FromItem item) {
-        if (item instanceof FromItem.Subquery subquery) {
+    private void addItem(Query query, FromItem item, boolean runsOnce) {
+        if (item instanceof FromItem.Join join) {
+            addItem(query, join.left(), false);
+            addItem(query, join.right(), false);
+        } else if (item instanceof FromItem.Subquery subquery) {
             addQuery(
                     subquery.query(),
                     locksItem(
                             query,
-                            subquery.alias() == null ? "" : subquery.alias().name()));
+                            subquery.alias() == null ? "" : subquery.alias().name()),
+                    runsOnce);
         } else if (item instanceof FromItem.Relation relation) {
             String name = relation.name().name();
-            Query table = relation.name().schema() == null
+            Query table = runsOnce && relation.name().schema() == null
                     ? enclosingQueries.stream()
                             .map(enclosing -> findSingleUseTable(enclosing, name))
                             .filter(Objects::nonNull)
@@ -96,8 +123,11 @@ public final class LockingSources {
                             .orElse(null)
                     : null;
             if (table != null) {
-                addQuery(table, false);
+                addQuery(table, false, true);
             } else {
+                if (runsOnce) {
+                    singleRunNodes.add(relation);
+                }
                 isLockedByRelation.put(
                         relation,
                         locksItem(

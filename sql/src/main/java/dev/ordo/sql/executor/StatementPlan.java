@@ -16,7 +16,7 @@ public interface StatementPlan {
     /** Returns whether the statement cannot write. */
     boolean isReadOnly();
 
-    /** Returns whether it reads a view that has a locking clause, or locks one that has a limit. */
+    /** Returns whether it reads a view or subquery that has a locking clause, or locks a view that has a limit or an order. */
     default boolean readsLockingView() {
         return false;
     }

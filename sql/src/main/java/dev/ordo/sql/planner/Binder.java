@@ -114,9 +114,12 @@ final class Binder {
     @Nullable
     VerifiedIndexes verifiedIndexes;
 
+    @Nullable
+    DmlStatement outermostStatement;
+
     boolean readsLockingView;
 
-    /** Whether an outer locking clause would reach the LIMIT or OFFSET of a view. */
+    /** Whether an outer locking clause would reach the LIMIT, OFFSET or ORDER BY of a view. */
     boolean readsLimitedView;
 
     /** Whether the statement is the query of a new or stored view. */

@@ -20,11 +20,16 @@ final class LockableRows {
         this.sources = new LockingSources(query);
     }
 
-    /** Notes that result has the rows of variables, as far as it keeps their keys. */
-    void addQuery(Source result, List<Scope.RangeVariable> variables) {
+    /**
+     * Notes that result has the rows of variables, as far as it keeps their keys. A row that query has checked for a join is not checked
+     * again for each of its partners.
+     */
+    void addQuery(Query query, Source result, List<Scope.RangeVariable> variables) {
         tablesByQuery.put(
                 result,
                 variables.stream()
+                        .filter(variable ->
+                                sources.isEvaluatedOnce(query) || !sources.skipsChangedRows(query, variable.name()))
                         .flatMap(variable -> listTables(variable).stream())
                         .filter(table -> result.outputs.get(table.getKeySlot()))
                         .toList());

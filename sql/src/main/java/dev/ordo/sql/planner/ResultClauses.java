@@ -14,6 +14,7 @@ import dev.ordo.sql.executor.Sort;
 import dev.ordo.sql.type.Types;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies DISTINCT, ORDER BY, SKIP LOCKED and LIMIT to the rows of a query. */
@@ -142,11 +143,11 @@ final class ResultClauses {
             columns = projected.columns();
             Plan plan = binder.planner.plan(source);
             List<Scalar> conditions = List.of(fetchCondition);
-            source = new Source.Planned(
-                    plan.withOperator(Operators.Filter.create(plan.operator(), conditions)),
-                    source,
-                    conditions,
-                    new BitSet());
+            UnaryOperator<Operator> filterFactory = rows -> Operators.Filter.create(rows, conditions);
+            Source.Planned checked = new Source.Planned(
+                    plan.withOperator(filterFactory.apply(plan.operator())), source, conditions, new BitSet());
+            checked.pushdown = new FilterPushdown(source, filterFactory, false);
+            source = checked;
         }
         if (!claimedKeySlots.isEmpty()) {
             Plan plan = binder.planner.plan(source);

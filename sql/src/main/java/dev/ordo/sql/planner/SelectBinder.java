@@ -48,6 +48,9 @@ final class SelectBinder {
         this.query = query;
         this.select = select;
         this.outerScope = outerScope;
+        if (binder.lockableRows != null && !query.locking().isEmpty()) {
+            binder.lockableRows.sources.addLockingQuery(query);
+        }
         this.from = new FromBinder(binder, outerScope).bindItems(FromBinder.BoundFrom.EMPTY, select.from());
         this.scope = from.createScope(outerScope);
         this.block = new SelectBlock(binder, select.windows());
@@ -58,7 +61,7 @@ final class SelectBinder {
     BoundQuery bind() {
         BoundQuery result = bindClauses();
         if (binder.lockableRows != null) {
-            binder.lockableRows.addQuery(result.source(), from.variables());
+            binder.lockableRows.addQuery(query, result.source(), from.variables());
         }
         return result;
     }
@@ -145,6 +148,9 @@ final class SelectBinder {
                             new NamedValue("key", new Scalar.Slot(Types.BYTEA, rows.getKeySlot(), rows.alias))));
                 }
             }
+        }
+        if (!keys.isEmpty() && !lockableRows.sources.isEvaluatedOnce(query)) {
+            binder.volatileCount++; // A repeated scan would skip rows that it has returned.
         }
         RowVersions versions = new RowVersions(keys);
         if (isOutermost && !query.locking().isEmpty()) {
@@ -264,6 +270,7 @@ final class SelectBinder {
     }
 
     /** Checks the locking clauses, and returns the key slots of the tables that are read with SKIP LOCKED. */
+    @SuppressWarnings("ReferenceEquality")
     private BitSet bindLocking(boolean isRowMerging) {
         BitSet keySlots = new BitSet();
         for (Query.LockingClause clause : query.locking()) {
@@ -281,7 +288,7 @@ final class SelectBinder {
                             name);
                 }
             }
-            binder.readsLockingView |= binder.readsLimitedView;
+            binder.readsLockingView |= binder.readsLimitedView || query != binder.outermostStatement;
             new LockingPrivileges(binder, outerScope).checkItems(select.from(), clause.tables());
             for (Scope.RangeVariable variable : from.variables()) {
                 if (clause.tables().isEmpty() || clause.tables().contains(variable.name())) {

@@ -83,6 +83,7 @@ public final class StatementPlanner {
         if (routine != null && routine.mayHaveUnmarkedBody()) {
             new UnmarkedBodyCheck(binder, routine).checkNames(statement);
         }
+        binder.outermostStatement = statement;
         BoundQuery query = binder.queries.bindStatement(statement, Scope.EMPTY, true);
         String tagPrefix = switch (statement) {
             case Query _ -> "SELECT ";
