@@ -16,6 +16,7 @@ Failed attempts: the first fix left out views and standard bodies.
 
 Cost: a definition with a field selection and column aliases is bound once more. An existing one keeps the column that it had, until it is
 created again from its source, from `pg_get_viewdef` or from a dump of an earlier release. So does a body that was created before its table.
+A standard body of an earlier release is stored like a string, so it sees the aliases from the upgrade on.
 
 Test: `names_and_records.sql` in `ScriptedComparisonTest`; `EarlierDefinitionsTest.viewSelectsAFieldByItsColumnAlias` and
 `storedSelectionIgnoresColumnAliasesAlsoAfterARestore`.
