@@ -31,6 +31,22 @@ class AdvisoryLockTest extends ServerFixture {
         assertThat(otherClient.queryRows(tryBoth)).containsExactly("t|t");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "SHARE UPDATE EXCLUSIVE, E:55P03", "SHARE ROW EXCLUSIVE, E:55P03", "EXCLUSIVE, E:55P03",
+                "ACCESS EXCLUSIVE, E:55P03",
+        "ACCESS SHARE, C:LOCK TABLE", "ROW SHARE, C:LOCK TABLE", "ROW EXCLUSIVE, C:LOCK TABLE", "SHARE, C:LOCK TABLE"
+    })
+    void tableLockExcludesItsOwnModeAsInPostgres(String mode, String expectedResponse) throws IOException {
+        String lock = "BEGIN; LOCK seats IN " + mode + " MODE NOWAIT";
+        client.queryRows(lock);
+        assertThat(otherClient.query(lock)).contains(expectedResponse);
+
+        otherClient.queryRows("ROLLBACK; UPDATE seats SET sold = 5");
+        client.queryRows("COMMIT");
+        assertThat(otherClient.query(lock)).contains("C:LOCK TABLE");
+    }
+
     @Test
     void sharedHoldersExcludeOnlyExclusiveOnes() throws IOException {
         client.queryRows("SELECT pg_advisory_lock_shared(1, 2)");

@@ -246,10 +246,17 @@ public sealed interface DdlStatement extends Statement {
     record ConfirmIndexes() implements DdlStatement {}
 
     /**
-     * VACUUM, ANALYZE or LOCK TABLE, which only check the tables.
+     * VACUUM, ANALYZE or LOCK TABLE, which check the tables.
      *
      * @param privileges upper-case names, of which the role needs one on each table; empty if it needs none
+     * @param isExclusive whether it has one of the four lock modes that conflict with themselves, and with each other
+     * @param waits false for NOWAIT
      */
-    record Maintenance(String commandTag, List<QualifiedName> tables, List<String> privileges)
-            implements DdlStatement {}
+    record Maintenance(
+            String commandTag, List<QualifiedName> tables, List<String> privileges, boolean isExclusive, boolean waits)
+            implements DdlStatement {
+        public Maintenance(String commandTag, List<QualifiedName> tables, List<String> privileges) {
+            this(commandTag, tables, privileges, false, true);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package dev.ordo.sql.ddl;
 
+import dev.ordo.sql.TransactionLocks;
 import dev.ordo.sql.ast.AlterTableAction;
 import dev.ordo.sql.ast.ColumnDefinition;
 import dev.ordo.sql.ast.DdlStatement;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** CREATE TABLE, ALTER TABLE and TRUNCATE. */
 final class TableCommands {
+    /** The first key of the advisory locks of LOCK TABLE. That of an application's lock is an int4. */
+    private static final long RELATION_LOCK_CLASS = Long.MIN_VALUE;
+
     private static final int LAST_ACTION_RANK = 5;
 
     private final DdlContext context;
@@ -263,6 +267,18 @@ final class TableCommands {
                     && privileges.stream().noneMatch(privilege -> context.access.hasPrivilege(relation, privilege))) {
                 context.access.checkPrivilege(relation, privileges.getFirst());
             }
+            if (statement.isExclusive()) {
+                lockRelation(relation, statement.waits());
+            }
+        }
+    }
+
+    /** Excludes only other such locks. Certification cannot replace them, because they may guard the work of another connection. */
+    private void lockRelation(Relation relation, boolean waits) {
+        TransactionLocks locks = context.execution.getTransactionLocks();
+        if (locks != null && !locks.acquire(new Object[] {RELATION_LOCK_CLASS, (long) relation.oid()}, false, waits)) {
+            throw new SqlException(
+                    SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"" + relation.name() + "\"");
         }
     }
 }

@@ -166,12 +166,14 @@ final class CommandParser {
         } else if (tokens.isAt("in", "row", "exclusive")) {
             privileges.add("INSERT");
         }
+        boolean isShared =
+                tokens.isAt("in", "access", "share") || tokens.isAt("in", "row") || tokens.isAt("in", "share", "mode");
         if (tokens.accept("in")) {
             do {
                 tokens.expectAny("access", "row", "share", "update", "exclusive");
             } while (!tokens.accept("mode"));
         }
-        tokens.accept("nowait");
-        return new DdlStatement.Maintenance("LOCK TABLE", tables, List.copyOf(privileges));
+        return new DdlStatement.Maintenance(
+                "LOCK TABLE", tables, List.copyOf(privileges), !isShared, !tokens.accept("nowait"));
     }
 }
