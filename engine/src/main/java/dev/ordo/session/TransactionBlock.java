@@ -498,6 +498,7 @@ final class TransactionBlock {
             if (attempt == null) {
                 return false;
             }
+            consumesRequestId = false; // The commit of attempt decides that anew.
             transaction = attempt;
             outcome = null;
         } catch (SqlException e) {

@@ -2,6 +2,7 @@ package dev.ordo.statemachine;
 
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.StatementResult;
+import dev.ordo.sql.ast.DmlStatement;
 import dev.ordo.sql.engine.SqlEngine;
 import dev.ordo.sql.error.ReplayDeniedException;
 import dev.ordo.sql.error.SqlException;
@@ -203,6 +204,12 @@ public final class Replayer {
 
         int stepIndex = -1;
 
+        /** Whether a step that was executed again has run DML now. */
+        boolean hasRunModification;
+
+        /** Whether such a step is a CALL or DO, whose first execution may have run DML without a write. */
+        boolean hasRunProcedure;
+
         @Nullable
         BufferedResult differingResult;
 
@@ -247,7 +254,21 @@ public final class Replayer {
                 sqlEngine.checkDeferredConstraints(transaction, context, true);
             }
             checkKeptWrites(results);
+            checkRequestIdUsed();
             return new Outcome.Replayed(Objects.requireNonNull(firstConflictKey), Arrays.asList(results));
+        }
+
+        /** Aborts if the commit would record a request id that a serial execution might leave unused. */
+        private void checkRequestIdUsed() {
+            if (commit.requestKey() != null
+                    && context.getClusterVersion() >= ValueContext.CORRECTED_CLUSTER_VERSION
+                    && transaction.getWriteCount() == 0
+                    && !hasRunModification
+                    && (hasRunProcedure
+                            || commit.steps().stream()
+                                    .anyMatch(step -> !step.writes().isEmpty()))) {
+                throw new ReplayContext.Abort("it would now write nothing, and so leave its request id unused");
+            }
         }
 
         /** A step that was not executed again may have a duplicate in a deferrable key that a later one no longer removes. */
@@ -326,6 +347,8 @@ public final class Replayer {
             }
             transaction.closeCursors(0);
             context.checkConstraintModes();
+            hasRunModification |= context.modifications.hasRunModification(statement.getStatement());
+            hasRunProcedure |= !(statement.getStatement() instanceof DmlStatement);
             byte[] expectedDigest = invocation.resultDigest();
             if (expectedDigest != null && hasNullOfVoid(statement, result)) {
                 context.denyReplayBefore(SUBSET_CLUSTER_VERSION, "the received result of a void SQL function");

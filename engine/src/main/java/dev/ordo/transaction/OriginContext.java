@@ -7,9 +7,6 @@ import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.TransactionLocks;
-import dev.ordo.sql.ast.DdlStatement;
-import dev.ordo.sql.ast.DmlStatement;
-import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.catalog.ExportView;
@@ -28,6 +25,7 @@ import dev.ordo.statemachine.CapturedModes;
 import dev.ordo.statemachine.CapturedSettings;
 import dev.ordo.statemachine.CapturedValues;
 import dev.ordo.statemachine.CommitGuards;
+import dev.ordo.statemachine.ModificationReport;
 import dev.ordo.statemachine.Replayer;
 import dev.ordo.statemachine.SessionEffects.Notice;
 import dev.ordo.statemachine.StatementDefinition;
@@ -115,8 +113,7 @@ final class OriginContext implements ExecutionContext {
     private boolean hasCalledSiteFunction;
     private boolean hasReadSlots;
     private boolean hasQueriedCatalog;
-    private boolean hasOutermostModification;
-    private boolean hasModification;
+    final ModificationReport modifications = new ModificationReport();
 
     /** 0 until it is first asked for. */
     private long transactionId;
@@ -168,8 +165,7 @@ final class OriginContext implements ExecutionContext {
         hasCalledSiteFunction = false;
         hasReadSlots = false;
         hasQueriedCatalog = false;
-        hasOutermostModification = false;
-        hasModification = false;
+        modifications.beginStatement();
         capturedSettingNames = Set.of();
         modesBeforeStatement = getConstraintModes();
         statementStartNanos = connection.site.scheduler.getNanoTime();
@@ -981,15 +977,7 @@ final class OriginContext implements ExecutionContext {
 
     @Override
     public void reportModification(boolean isOutermost) {
-        hasModification = true;
-        hasOutermostModification |= isOutermost;
-    }
-
-    /** Returns whether statement, which has just completed, has run DML. That of a query's functions does not count. */
-    boolean hasRunModification(Statement statement) {
-        return statement instanceof DmlStatement
-                ? hasOutermostModification
-                : hasModification || statement instanceof DdlStatement.Truncate;
+        modifications.recordModification(isOutermost);
     }
 
     @Override

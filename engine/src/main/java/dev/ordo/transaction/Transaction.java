@@ -269,7 +269,7 @@ public final class Transaction {
             retry = new StatementRetry(
                     connection, statement, parameters, allowsNewColumns, result, snapshotNanos, isSchemaChange);
         }
-        hasRunUpdate |= context.hasRunModification(statement.getStatement());
+        hasRunUpdate |= context.modifications.hasRunModification(statement.getStatement());
         if (isUpdate) {
             growthGate.recordUpdate(result.isBuffered() ? result.getCommandTag() : "");
         }

@@ -1,10 +1,12 @@
 package dev.ordo.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which statements use the session's request id. */
@@ -48,5 +50,30 @@ class RequestIdOwnerTest extends ServerFixture {
 
         assertThat(client.queryRows("SHOW ordo.request_id; SELECT ordo_resolve_request('sale')"))
                 .containsExactly("", "committed");
+    }
+
+    /** Another client sells the seat after the first execution, so that the replay writes nothing. */
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT sell_seat(), sale, aborted",
+        "CALL sell_if_free(), sale, aborted",
+        "UPDATE seats SET sold = 1 WHERE sold = 0, '', committed"
+    })
+    void replayUsesTheIdOnlyIfASerialExecutionWould(String statement, String expectedId, String expectedOutcome)
+            throws IOException {
+        String body = "IF EXISTS (SELECT FROM seats WHERE sold = 0) THEN UPDATE seats SET sold = 1; END IF;";
+        otherClient.queryRows("""
+                CREATE FUNCTION sell_seat() RETURNS void LANGUAGE plpgsql AS $$ BEGIN %1$s END $$;
+                CREATE PROCEDURE sell_if_free() LANGUAGE plpgsql AS $$ BEGIN %1$s END $$""".formatted(body));
+        client.pipeline(statement).send();
+        await().until(() -> otherClient
+                .queryRows("SELECT count(*) FROM pg_stat_statements WHERE query ~ '^(SELECT sell|CALL sell|UPDATE)'")
+                .contains("1"));
+        otherClient.queryRows("UPDATE seats SET sold = 2");
+
+        assertThat(client.sync()).noneMatch(message -> message.startsWith("E:"));
+        assertThat(client.queryRows(
+                        "SHOW ordo.request_id; SELECT ordo_resolve_request('sale'); SELECT sold FROM seats"))
+                .containsExactly(expectedId, expectedOutcome, "2");
     }
 }
