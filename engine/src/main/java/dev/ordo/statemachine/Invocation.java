@@ -6,6 +6,9 @@ import dev.ordo.sql.codec.ByteReader;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.sql.codec.ValueCodec;
 import dev.ordo.sql.type.SqlType;
+import dev.ordo.sql.type.TypeKind;
+import dev.ordo.sql.type.ValueContext;
+import dev.ordo.sql.type.Values;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -62,9 +65,10 @@ public record Invocation(
     /**
      * Returns the encoded result itself if it is shorter than 16 bytes, else the first 128 bits of its SHA-256. The
      * encoding delimits every value and marks nulls; the column types are in the {@link StatementDefinition}.
+     * From clusterVersion 4 it has the labels of enum values, which a schema change can rename.
      */
     public static byte[] computeResultDigest(
-            PreparedSql statement, BufferedResult result, @Nullable EscrowCapture escrow) {
+            PreparedSql statement, BufferedResult result, @Nullable EscrowCapture escrow, int clusterVersion) {
         List<ResultColumn> columns = statement.getColumns();
         ByteWriter out = new ByteWriter(32).writeVarLong(result.rowCount());
         for (@Nullable Object[] row : result.rows()) {
@@ -73,6 +77,9 @@ public record Invocation(
                     out.writeBoolean(row[i] == null);
                 } else {
                     ValueCodec.encode(out, columns.get(i).type(), row[i]);
+                }
+                if (clusterVersion >= ValueContext.CORRECTED_CLUSTER_VERSION) {
+                    writeEnumLabels(out, result.columns().get(i).type(), row[i]);
                 }
             }
         }
@@ -83,6 +90,23 @@ public record Invocation(
             return Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(out.toByteArray()), DIGEST_BYTES);
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK provides SHA-256", e);
+        }
+    }
+
+    private static void writeEnumLabels(ByteWriter out, SqlType type, @Nullable Object value) {
+        TypeKind kind = type.scalarType().kind();
+        if (value == null || (kind != TypeKind.ENUM && kind != TypeKind.RECORD)) {
+            return;
+        }
+        if (type.kind() == TypeKind.ENUM) {
+            type.labels().stream()
+                    .filter(label -> label.sortKey() == (Long) value)
+                    .forEach(label -> out.writeString(label.name()));
+            return;
+        }
+        int index = 0;
+        for (Object member : Values.asList(value)) {
+            writeEnumLabels(out, Values.getMemberType(type, index++), member);
         }
     }
 

@@ -354,7 +354,9 @@ public final class Replayer {
                 context.denyReplayBefore(SUBSET_CLUSTER_VERSION, "the received result of a void SQL function");
             }
             if (expectedDigest != null
-                    && !Arrays.equals(expectedDigest, Invocation.computeResultDigest(statement, result, escrow))) {
+                    && !Arrays.equals(
+                            expectedDigest,
+                            Invocation.computeResultDigest(statement, result, escrow, context.getClusterVersion()))) {
                 differingResult = result;
                 throw new ReplayContext.Abort("a result that the client has received would now be different");
             }

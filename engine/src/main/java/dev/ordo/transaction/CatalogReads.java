@@ -22,7 +22,10 @@ final class CatalogReads {
 
     private final SiteServices site;
     private final RecordingTransaction transaction;
-    private final Set<Integer> sequenceOids = new TreeSet<>();
+
+    /** The sequences and row types that it has used, which no storage id stands for. */
+    private final Set<Integer> objectOids = new TreeSet<>();
+
     private boolean dependsOnAllObjects;
     private boolean isNarrowed;
 
@@ -32,7 +35,11 @@ final class CatalogReads {
     }
 
     void addSequence(int sequenceOid) {
-        sequenceOids.add(sequenceOid);
+        objectOids.add(sequenceOid);
+    }
+
+    void addRowTypes(List<Integer> relationOids) {
+        objectOids.addAll(relationOids);
     }
 
     void addAllObjects() {
@@ -78,7 +85,7 @@ final class CatalogReads {
             }
         }
         storageIds.remove(-1);
-        List<byte[]> keys = CatalogDependencies.listKeys(transaction.loadCommittedCatalog(), storageIds, sequenceOids);
+        List<byte[]> keys = CatalogDependencies.listKeys(transaction.loadCommittedCatalog(), storageIds, objectOids);
         if (keys == null) {
             return steps;
         }

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,11 @@ final class CommitEncoder {
 
     private final StatementDictionary dictionary;
     private final Submitter submitter;
+    private final IntSupplier clusterVersion;
     private final ConcurrentHashMap<StatementDefinition, Integer> inlineUseCounts = new ConcurrentHashMap<>();
 
-    CommitEncoder(StatementDictionary dictionary, Submitter submitter) {
+    CommitEncoder(StatementDictionary dictionary, Submitter submitter, IntSupplier clusterVersion) {
+        this.clusterVersion = clusterVersion;
         this.dictionary = dictionary;
         this.submitter = submitter;
     }
@@ -186,7 +189,9 @@ final class CommitEncoder {
                 definitionId == 0 ? definition : null,
                 parameters,
                 captured.capturedValues(),
-                isReceived ? Invocation.computeResultDigest(statement, result, escrow) : null,
+                isReceived
+                        ? Invocation.computeResultDigest(statement, result, escrow, clusterVersion.getAsInt())
+                        : null,
                 isReceived && !result.rows().isEmpty(),
                 hasUnrecordedReads,
                 escrow);

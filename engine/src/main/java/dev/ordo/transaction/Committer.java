@@ -24,7 +24,8 @@ final class Committer {
     Committer(SiteServices site) {
         this.site = site;
         this.predictor = new ConflictPredictor(site.store, site.stateMachine, site.intents);
-        this.encoder = new CommitEncoder(site.stateMachine.getDictionary(), site.submitter);
+        this.encoder = new CommitEncoder(
+                site.stateMachine.getDictionary(), site.submitter, site.stateMachine::getClusterVersion);
     }
 
     /** Starts the commit and takes over the transaction's resources, unless it throws {@link SqlException}. */

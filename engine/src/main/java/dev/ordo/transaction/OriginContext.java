@@ -976,6 +976,13 @@ final class OriginContext implements ExecutionContext {
     }
 
     @Override
+    public void reportRowTypes(List<Integer> relationOids) {
+        if (transaction instanceof RecordingTransaction recording) {
+            recording.catalogReads.addRowTypes(relationOids);
+        }
+    }
+
+    @Override
     public void reportModification(boolean isOutermost) {
         modifications.recordModification(isOutermost);
     }

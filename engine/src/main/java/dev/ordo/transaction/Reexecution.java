@@ -4,6 +4,7 @@ import dev.ordo.sql.PreparedSql;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.CapturedValues;
+import dev.ordo.statemachine.ClusterRecord;
 import dev.ordo.statemachine.Invocation;
 import dev.ordo.statemachine.Read;
 import dev.ordo.storage.ReadMode;
@@ -107,7 +108,7 @@ final class Reexecution {
                 replacement.setWriteForbidden(captured.isWriteForbidden());
                 PreparedSql statement = captured.statement();
                 byte[] expectedDigest = Invocation.computeResultDigest(
-                        statement, captured.result().getBuffered(), null);
+                        statement, captured.result().getBuffered(), null, ClusterRecord.SUPPORTED_VERSION);
                 context.setRepeatedValues(captured.capturedValues());
                 QueryResult result = runner.runStep(statement, captured.parameters(), replacement, ReadMode.BLOCKING);
                 result.close();
@@ -115,7 +116,8 @@ final class Reexecution {
                 if (!result.isBuffered()
                         || !Arrays.equals(
                                 expectedDigest,
-                                Invocation.computeResultDigest(statement, result.getBuffered(), null))) {
+                                Invocation.computeResultDigest(
+                                        statement, result.getBuffered(), null, ClusterRecord.SUPPORTED_VERSION))) {
                     return null;
                 }
             }

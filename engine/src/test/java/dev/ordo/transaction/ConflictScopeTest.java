@@ -56,6 +56,37 @@ class ConflictScopeTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            false | TABLE orders                      | ALTER TYPE state RENAME VALUE 'new' TO 'open'
+            false | SELECT ARRAY[state] FROM orders   | ALTER TYPE state RENAME VALUE 'new' TO 'open'
+            true  | TABLE orders                      | ALTER TYPE state RENAME VALUE 'paid' TO 'settled'
+            true  | SELECT ARRAY[state] FROM orders   | ALTER TYPE state ADD VALUE 'draft' BEFORE 'new'
+            false | SELECT to_json(json_populate_record(NULL::staging, '{}')) | ALTER TABLE staging ADD price int
+            false | SELECT describe_staging() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE staging ADD price int
+            true  | SELECT to_json(json_populate_record(NULL::staging, '{}')) | ALTER TABLE orders ADD price int
+            true  | SELECT describe_staging() WHERE pg_backend_pid() IS NOT NULL | ALTER TABLE orders ADD price int
+            """)
+    void receivedResultDependsOnItsEnumLabelsAndRowTypes(boolean commits, String query, String ddl) {
+        client.execute("CREATE TYPE state AS ENUM ('new', 'paid')");
+        client.execute("CREATE TABLE orders (state state)");
+        client.execute("""
+                CREATE FUNCTION describe_staging() RETURNS json LANGUAGE plpgsql AS $$
+                DECLARE staged staging%ROWTYPE; BEGIN staged.id := 1; RETURN to_json(staged); END $$""");
+        client.run("INSERT INTO orders VALUES ('new')");
+        cluster.settle();
+        client.execute(query);
+        client.execute("INSERT INTO trips VALUES (3, 0)");
+        other.run(ddl);
+
+        if (commits) {
+            client.commit();
+            assertThat(client.run("SELECT count(*) FROM trips")).containsExactly("3");
+        } else {
+            assertThat(catchError(client::commit).code()).isEqualTo("40001");
+        }
+    }
+
     @Test
     void ddlWithoutEffectConflictsWithTheCreationOfItsObject() {
         client.execute("INSERT INTO trips VALUES (3, 0)");

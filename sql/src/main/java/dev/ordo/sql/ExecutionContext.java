@@ -146,6 +146,9 @@ public interface ExecutionContext extends FunctionContext {
         return true;
     }
 
+    /** Reports that the result depends on the columns of these relations, even if it reads none of their rows. */
+    default void reportRowTypes(List<Integer> relationOids) {}
+
     /** Reports the start of an INSERT, UPDATE or DELETE. With isOutermost, it is in the first plan of the client's statement. */
     default void reportModification(boolean isOutermost) {}
 

@@ -83,6 +83,7 @@ public record DmlPlan(
         if (deniedConstruct != null) {
             execution.denyReplay(deniedConstruct);
         }
+        execution.reportRowTypes(replayProfile.rowTypeOids());
         execution.chargeCost(START_COST + slotCount);
         execution.chargeDepth(depth);
     }

@@ -635,6 +635,13 @@ public final class Execution implements CatalogContext, ExecutionContext {
     }
 
     @Override
+    public void reportRowTypes(List<Integer> relationOids) {
+        if (!relationOids.isEmpty()) {
+            context.reportRowTypes(relationOids);
+        }
+    }
+
+    @Override
     public void reportModification(boolean isOutermost) {
         context.reportModification(isOutermost);
     }

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param planningStepCount the steps that the planner took
  * @param deniedConstruct a part of the plan that is outside the replayable subset, or null if there is none
+ * @param rowTypeOids the relations to whose row types it casts, on which it depends even if it is not replayed
  */
-public record ReplayProfile(int planningStepCount, @Nullable String deniedConstruct) {
+public record ReplayProfile(int planningStepCount, @Nullable String deniedConstruct, List<Integer> rowTypeOids) {
     /** The allow-list. Each of these charges for the rows that it produces, or evaluates an expression for each. */
     private static final Set<Class<? extends Operator>> REPLAYABLE_OPERATORS = Set.of(
             TableScan.class,

@@ -154,6 +154,7 @@ final class Binder {
     private long viewTextLength;
     private long reservedBytes;
     private @Nullable String deniedConstruct;
+    private final List<Integer> rowTypeOids = new ArrayList<>();
     private @Nullable NameRecorder nameRecorder;
 
     Binder(
@@ -239,10 +240,15 @@ final class Binder {
         return false;
     }
 
+    void addRowType(int relationOid) {
+        rowTypeOids.add(relationOid);
+    }
+
     ReplayProfile createReplayProfile(Operator root) {
         return new ReplayProfile(
                 stepCount + slotCount / SLOTS_PER_STEP,
-                deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, subqueries));
+                deniedConstruct != null ? deniedConstruct : ReplayProfile.findDeniedOperator(root, subqueries),
+                rowTypeOids.stream().distinct().toList());
     }
 
     /** Returns whether the plans of cluster version 3, which adapt to the rows, are in use. All sites must plan alike, since a plan determines the order of rows. */

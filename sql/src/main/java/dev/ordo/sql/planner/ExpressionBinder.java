@@ -415,6 +415,7 @@ final class ExpressionBinder {
     private Scalar bindCast(Expression.Cast cast) {
         Relation relation = binder.catalog.findRowType(cast.type(), binder.searchPath);
         if (relation != null) {
+            binder.addRowType(relation.oid());
             binder.addDependency(relation.oid(), 0);
             relation.columns().forEach(column -> binder.addDependency(relation.oid(), column.id()));
             binder.isImmutable = false;

@@ -75,6 +75,7 @@ final class Activation {
             execution.denyReplayBefore(compilation.minClusterVersion, "the type of a variable");
         }
         setFound(false);
+        execution.reportRowTypes(compilation.rowTypeOids);
     }
 
     void setFound(boolean isFound) {

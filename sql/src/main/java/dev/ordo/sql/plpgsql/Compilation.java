@@ -38,6 +38,7 @@ final class Compilation {
     /** The variables that have a row type, by their index. */
     final Map<Integer, RowVariables.RowVariable> rowVariables = new TreeMap<>();
 
+    final List<Integer> rowTypeOids = new ArrayList<>();
     private final IdentityHashMap<SqlType, Relation> relationsByRowType = new IdentityHashMap<>();
 
     /** The most recently declared variable that is in scope. */
@@ -92,6 +93,7 @@ final class Compilation {
     SqlType createRowType(Relation relation) {
         SqlType type = RoutineBody.getRowType(relation);
         relationsByRowType.put(type, relation);
+        rowTypeOids.add(relation.oid());
         return type;
     }
 
